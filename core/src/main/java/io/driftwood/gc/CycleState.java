@@ -146,6 +146,11 @@ public final class CycleState {
         return allocatedBlack;
     }
 
+    /** A copy of the shards that take part. */
+    public BitSet presentShards() {
+        return (BitSet) present.clone();
+    }
+
     public boolean takesPart(int shard) {
         return present.get(shard);
     }

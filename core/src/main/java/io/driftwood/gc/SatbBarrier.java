@@ -131,6 +131,8 @@ public final class SatbBarrier {
 
     /** G4: a mark that has come through the log goes the same way. */
     public void addMarkRoot(int slot) {
+        // The leader has heard of it then, and would only queue it again during a loan.
+        if (state.markRoots().get(slot)) return;
         state.markRoots().set(slot);
         if (leader != null) leader.onMarkRoot(slot);
     }

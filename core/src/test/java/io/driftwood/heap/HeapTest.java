@@ -100,7 +100,7 @@ class HeapTest {
                 new Writer().i64(ObjectLayout.header(0, 1, 1, 0)).i64(5).i64(6).toArray();
         heap.replace(slot, image, 0, image.length);
         ScanBatch batch = new ScanBatch(heap, 2);
-        batch.fetch(new int[] {slot}, 1);
+        batch.fetch(new int[] {slot}, 0, 1);
         long[] refs = new long[4];
         batch.copyRefs(0, refs, 0);
         assertEquals(1, batch.refCount(0));

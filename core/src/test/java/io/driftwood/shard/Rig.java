@@ -29,6 +29,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 
 /** One shard with two members and a perfect log, driven by hand. It plays the programs and the coordinator too. */
@@ -52,6 +53,11 @@ final class Rig implements AutoCloseable {
     long term = 1;
     boolean collects = true;
     boolean isLogStuck;
+
+    /** Whether the steps of the second thread wait in {@link #offloaded} for the test to run them. */
+    boolean holdsOffloaded;
+
+    final ArrayDeque<Runnable> offloaded = new ArrayDeque<>();
     ShardObserver leaderObserver = ShardObserver.NONE;
     private boolean isLeaderApplying;
     private long number;
@@ -379,6 +385,15 @@ final class Rig implements AutoCloseable {
 
         @Override
         public void schedule(long delayNs, Runnable task) {}
+
+        @Override
+        public void offloadSteps(BooleanSupplier step, Runnable then) {
+            offloaded.add(() -> {
+                if (step.getAsBoolean()) offloadSteps(step, then);
+                else then.run();
+            });
+            while (!holdsOffloaded && !offloaded.isEmpty()) offloaded.remove().run();
+        }
 
         @Override
         public RandomGenerator random() {

@@ -16,8 +16,8 @@ import io.driftwood.wire.Writer;
  * Puts one leader's mark bits into the log, so that the mark outlives it. Now and then it logs its progress (G10):
  *
  * <ol>
- *   <li>It notes which objects have been scanned, at one instant.
- *   <li>It logs every marked object as a mark root. That includes all that the scanned ones point to in this shard.
+ *   <li>It notes which objects have been marked and which scanned, at one instant.
+ *   <li>It logs the marked ones as mark roots. That includes all that the scanned ones point to in this shard.
  *   <li>It waits until all that they point to in other shards has been acknowledged.
  *   <li>It logs them as finished, and no later leader scans them.
  * </ol>
@@ -49,6 +49,7 @@ final class MarkRecorder {
     private final GcLog log;
     private final CollectorSettings settings;
     private Stage stage = Stage.RESTING;
+    private Bitmap marked = new Bitmap();
     private Bitmap scanned = new Bitmap();
     private boolean hasNews;
     private long notedAtNs;
@@ -91,7 +92,7 @@ final class MarkRecorder {
     }
 
     private boolean isDue(long nowNs, Alarm alarm) {
-        if (!hasNews || !tracer.hasTakenRoots()) return false;
+        if (!hasNews || !tracer.hasTakenRoots() || tracer.isLent()) return false;
         long periodNs = settings.progressNs() + settings.progressNs() * heap.words() / WORDS_PER_PERIOD;
         long leftNs = periodNs - (nowNs - notedAtNs);
         if (leftNs > 0) alarm.ringWithin(leftNs, nowNs);
@@ -99,6 +100,7 @@ final class MarkRecorder {
     }
 
     private boolean noteScanned(long nowNs) {
+        marked = tracer.marked().snapshot();
         scanned = tracer.scannedSoFar();
         outbox.flush();
         hasNews = false;
@@ -113,7 +115,11 @@ final class MarkRecorder {
 
     /** Takes the next step in logging a mark that is over, in place of any progress. Returns whether it did. */
     boolean logResult() {
-        if (!hasResult()) return enter(Stage.LOGGING_RESULT);
+        if (!hasResult()) {
+            // Nothing is lent any more.
+            marked = tracer.marked();
+            return enter(Stage.LOGGING_RESULT);
+        }
         if (stage == Stage.DONE) return false;
         if (nextWord < endWord) return logMarked();
         Writer record = GcLogRecord.MARK_COMPLETE.begin(log, Long.BYTES);
@@ -133,7 +139,7 @@ final class MarkRecorder {
     }
 
     private boolean logMarked() {
-        return logWords(GcLogRecord.MARKED, tracer.marked(), state.markRoots());
+        return logWords(GcLogRecord.MARKED, marked, state.markRoots());
     }
 
     /** It leaves out what the members know, and free slots, since zeros take little room on a disk. */

@@ -91,7 +91,7 @@ final class SatbDrainer {
         boolean queues = queued < end && !marks.isFull();
         for (long stop = Math.min(end, queued + SLICE_REFS); queues && queued < stop; queued++) {
             long ref = state.remoteSatb().get(queued);
-            if (!filter.isRepeat(ref)) marks.add(ref, 0);
+            if (filter.passes(ref)) marks.add(ref, 0);
         }
         // Not before: a mark that is only on its way dies with this leader, and the next one must find it queued.
         if (queued == end && marks.isEmpty()) return proposeTrim();
@@ -106,7 +106,7 @@ final class SatbDrainer {
     private void beginBatch(long nowNs) {
         if (outbox == null) {
             outbox = new MarkOutbox(shard, state.cycle(), context, counters, spareFrames, nowNs);
-            filter.clear();
+            filter.reset(state.presentShards());
         }
         queued = state.remoteSatb().start();
         proposed = queued;

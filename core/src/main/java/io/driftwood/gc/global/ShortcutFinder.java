@@ -2,6 +2,7 @@ package io.driftwood.gc.global;
 
 import io.driftwood.gc.CycleState;
 import io.driftwood.gc.GcContext;
+import io.driftwood.gc.Tracer;
 import io.driftwood.heap.Bitmap;
 import io.driftwood.heap.Heap;
 import io.driftwood.heap.SlotWords;
@@ -39,7 +40,7 @@ final class ShortcutFinder {
 
     final int round;
     private final Heap heap;
-    private final Bitmap marked;
+    private final Tracer tracer;
     private final GcContext context;
     private final CycleState state;
     private final int hubShard;
@@ -64,10 +65,10 @@ final class ShortcutFinder {
     /** When a probe last moved here. */
     long busyAtNs;
 
-    ShortcutFinder(int round, Heap heap, Bitmap marked, CycleState state, GcContext context, ShortcutHub hub) {
+    ShortcutFinder(int round, Heap heap, Tracer tracer, CycleState state, GcContext context, ShortcutHub hub) {
         this.round = round;
         this.heap = heap;
-        this.marked = marked;
+        this.tracer = tracer;
         this.state = state;
         this.context = context;
         this.hub = hub;
@@ -118,7 +119,7 @@ final class ShortcutFinder {
     private void sample(int budget) {
         for (int end = Math.min(slotsToSample, sampledSlots + 4 * budget); sampledSlots < end; sampledSlots++) {
             int slot = sampledSlots;
-            if (!heap.live().get(slot) || marked.get(slot) || !isWaypoint(slot)) continue;
+            if (!heap.live().get(slot) || tracer.marked().get(slot) || !isWaypoint(slot)) continue;
             unreported.set(slot);
             long waypoint = heap.refAt(slot);
             enter(slot, waypoint);
@@ -156,7 +157,7 @@ final class ShortcutFinder {
             int slot = (int) (place >>> 8);
             int hops = (int) place & 0xFF;
             // G13. If the object was freed locally while this waited, whatever has its slot now was allocated black.
-            int count = marked.get(slot) ? 0 : fieldsToFollow(slot);
+            int count = tracer.marked().get(slot) ? 0 : fieldsToFollow(slot);
             budget -= 2 * (1 + count);
             for (int field = 0; field < count; field++) {
                 long ref = heap.getRef(slot, field);
@@ -170,7 +171,9 @@ final class ShortcutFinder {
     private void arrive(long waypoint, long ref, int hops) {
         int slot = Refs.slot(ref);
         // G13: by its generation, or a stale edge of some garbage would pass for a path.
-        if (!heap.contains(ref) || marked.get(slot) || !enter(slot, waypoint)) return;
+        if (!heap.contains(ref)) return;
+        // G15: a probe may come during the last loan. It then finds out when it moves on.
+        if ((!tracer.isLent() && tracer.marked().get(slot)) || !enter(slot, waypoint)) return;
         // One that is near is passed by. Otherwise every small ring of garbage would have shortcuts to report.
         if (hops >= minHops && isWaypoint(slot)) send(hubShard, new Item(ItemKind.PATH, 0, waypoint, ref));
         else enqueue(waypoint, slot, hops);
@@ -208,7 +211,7 @@ final class ShortcutFinder {
             nextReportNs = nowNs + REPORT_GAP_NS + 50L * heap.words();
         }
         for (int end = Math.min(heap.words(), reportedWords + 8 * budget); reportedWords < end; reportedWords++) {
-            long news = unreported.word(reportedWords) & marked.word(reportedWords);
+            long news = unreported.word(reportedWords) & tracer.marked().word(reportedWords);
             if (news != 0) unreported.setWord(reportedWords, unreported.word(reportedWords) & ~news);
             for (; news != 0; news &= news - 1) {
                 long waypoint = heap.refAt(64 * reportedWords + Long.numberOfTrailingZeros(news));

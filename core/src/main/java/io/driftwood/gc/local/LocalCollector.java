@@ -3,6 +3,8 @@ package io.driftwood.gc.local;
 import io.driftwood.gc.CollectorSettings;
 import io.driftwood.gc.CycleState;
 import io.driftwood.gc.ExpiredPrograms;
+import io.driftwood.gc.GcContext;
+import io.driftwood.gc.GcCounters;
 import io.driftwood.gc.GcLog;
 import io.driftwood.gc.GcLogRecord;
 import io.driftwood.gc.RootProvider;
@@ -95,16 +97,17 @@ public final class LocalCollector implements Tracer.Policy {
             CycleState state,
             RootProvider roots,
             GcLog log,
-            CollectorSettings settings,
-            Account account,
-            long nowNs) {
+            GcContext context,
+            GcCounters counters,
+            Account account) {
+        long nowNs = context.loop().nanoTime();
         this.account = account;
         this.heap = heap;
         this.state = state;
         this.roots = roots;
         this.log = log;
-        this.settings = settings;
-        this.tracer = new Tracer(heap, this);
+        this.settings = context.settings();
+        this.tracer = new Tracer(heap, this, context, counters);
         this.batcher = new SweepBatcher(heap, log, this::garbage, BATCHES_IN_FLIGHT);
         this.restingSinceNs = nowNs;
         this.sweptNs = nowNs;
@@ -217,7 +220,7 @@ public final class LocalCollector implements Tracer.Policy {
         allocatedAtStart = heap.allocated();
         found = 0;
         stage = Stage.TRACING;
-        tracer.begin(roots.walkPins());
+        tracer.begin(roots.walkPins(), Tracer.Sieve.KEEPS_NONE);
         batcher.begin(heap.words());
         for (ClientRootSet client : clients.values()) if (client.beginShading()) unshaded.add(client);
         preparedRefs = 0;

@@ -26,6 +26,8 @@ final class SlicePacer {
 
     private static final int MAX_SLICES_IN_ONE = 6;
 
+    private static final int MIN_LOAN_OBJECTS = 16;
+
     private final int sliceWork;
 
     /** Work that allocation has brought, and that has not become credit yet. */
@@ -62,6 +64,15 @@ final class SlicePacer {
     /** The most time for the slice, given what is left of the turn's budget. A trace that is behind takes a third of the loop. */
     long lengthNs(long leftNs) {
         return Math.max(MIN_SLICE_NS, Math.min(othersNs() / 2, leftNs));
+    }
+
+    /**
+     * G15: how many objects a loan should have, or 0 for no loan. Credit gathers while one is away, so the longer that takes,
+     * the larger the next. If even the largest can't keep up, the loop does the rest itself.
+     */
+    int loanObjects() {
+        if (credit == MAX_CREDIT) return 0;
+        return Math.max(MIN_LOAN_OBJECTS, Math.clamp(credit / 2, sliceWork / 8, sliceWork / 2));
     }
 
     private long othersNs() {

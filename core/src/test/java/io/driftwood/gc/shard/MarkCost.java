@@ -11,6 +11,7 @@ import io.driftwood.gc.RootProvider;
 import io.driftwood.gc.TurnBudget;
 import io.driftwood.heap.Heap;
 import io.driftwood.platform.Link;
+import io.driftwood.platform.Loop;
 import io.driftwood.platform.MemoryBudget;
 import io.driftwood.storage.SteppedLoop;
 import io.driftwood.wire.ClusterMap;
@@ -31,8 +32,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /**
@@ -49,6 +52,7 @@ final class MarkCost {
 
     private final SplittableRandom random = new SplittableRandom(1);
     private final SteppedLoop loop = new SteppedLoop(1);
+    private final TimedLoop timed = new TimedLoop();
     private final List<Leader> leaders = new ArrayList<>();
     private final Routes routes = new Routes(address -> leader(Integer.parseInt(address)));
     private final int[] shards = IntStream.rangeClosed(1, SHARDS).toArray();
@@ -60,7 +64,7 @@ final class MarkCost {
         MarkCost cost = new MarkCost();
         cost.load();
         for (int cycle = 1; cycle <= 12; cycle++) cost.mark(cycle);
-        System.out.println("ns an object");
+        System.out.println("ns an object, in all and lent");
     }
 
     private void load() {
@@ -104,6 +108,7 @@ final class MarkCost {
     }
 
     private void mark(long cycle) {
+        timed.lentNs = 0;
         long startNs = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
         command(new GcCommand.BarrierOn(cycle, OutageBoundary.NONE, shards));
         for (long page : pages)
@@ -117,7 +122,7 @@ final class MarkCost {
         check(
                 leaders.stream().mapToInt(leader -> leader.heap.objects()).sum() == live,
                 "just the live objects are left");
-        System.out.printf(Locale.ROOT, "%.1f ", (double) tookNs / live);
+        System.out.printf(Locale.ROOT, "%.1f/%.1f ", (double) tookNs / live, (double) timed.lentNs / live);
     }
 
     private void command(GcCommand command) {
@@ -134,6 +139,33 @@ final class MarkCost {
         return leaders.get(shard - 1);
     }
 
+    /** It does what is lent at once, and times that. */
+    private final class TimedLoop implements Loop {
+        long lentNs;
+
+        @Override
+        public long nanoTime() {
+            return loop.nanoTime();
+        }
+
+        @Override
+        public void schedule(long delayNs, Runnable task) {
+            loop.schedule(delayNs, task);
+        }
+
+        @Override
+        public RandomGenerator random() {
+            return random;
+        }
+
+        @Override
+        public void offloadSteps(BooleanSupplier step, Runnable then) {
+            long startNs = System.nanoTime();
+            loop.offloadSteps(step, then);
+            lentNs += System.nanoTime() - startNs;
+        }
+    }
+
     /** A shard's leader, with its log and the link that reaches it. Its followers share its heap. */
     private final class Leader implements GcLog, Link, RootProvider {
         final Heap heap;
@@ -147,7 +179,7 @@ final class MarkCost {
 
         Leader(int shard) {
             heap = new Heap(shard);
-            var context = new GcContext(loop, routes, CollectorSettings.DEFAULT, new TurnBudget());
+            var context = new GcContext(timed, routes, CollectorSettings.DEFAULT, new TurnBudget());
             for (int i = 0; i < 3; i++) members.add(new ShardCollector(heap, this, context));
             collector = members.getFirst().startLeading(this, new MemoryBudget().open(MemoryBudget.Use.CLIENT_ROOTS));
         }

@@ -1,0 +1,188 @@
+package io.driftwood.gc;
+
+import io.driftwood.heap.Bitmap;
+import io.driftwood.wire.Refs;
+import java.util.Arrays;
+import java.util.function.LongPredicate;
+import org.agrona.collections.IntArrayList;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The half of a trace that needs no heap: the colours, the grey objects that are being scanned, and their edges. It follows
+ * the edges and picks the next objects. G15: it shares nothing with the loop, so all of it can be lent to another thread.
+ *
+ * <p>It has no mark stack. An object is grey while it is marked and not scanned, and a cursor goes round the slots and takes the
+ * grey ones in batches, like the finger of HotSpot's concurrent collectors. Objects lie in the order of their slots, so memory
+ * is read mostly in order, where a stack would miss the cache and the TLB for nearly every object.
+ */
+final class Wavefront {
+    /** So many edges are sifted at a time, and stay in the cache meanwhile. */
+    static final int MAX_STEP = 1024;
+
+    private static final int MAX_IDLE_LENGTH = 1 << 16;
+
+    final Bitmap marked = new Bitmap();
+
+    /** The black objects, and those of the batch. Only a word whose roots have been taken is complete. */
+    final Bitmap scanned = new Bitmap();
+
+    /** Every word that has a grey object, and perhaps others. */
+    private final GreyWords greyWords = new GreyWords();
+
+    /** The word at which the search for grey objects goes on, or {@link GreyWords#NONE} if there are none. */
+    private int cursor = GreyWords.NONE;
+
+    /** How many words the heap had at the start. Any later one has only new objects. */
+    int words;
+
+    /** The slots that are being scanned. The edges of the first few have been copied, and of fewer still have been followed. */
+    int[] batch = {};
+
+    int picked;
+    int copied;
+    int followed;
+
+    /** As the edges are followed, those that leave the shard and pass the sieve gather at the start. */
+    long[] edges = {};
+
+    int edgeCount;
+    int remoteCount;
+    private int followedEdges;
+
+    /** Slots that are to be shaded. */
+    IntArrayList shades = new IntArrayList();
+
+    private final int shard;
+    private final long[] locals = new long[MAX_STEP];
+    private final long[] remotes = new long[MAX_STEP];
+    private Tracer.Sieve sieve = Tracer.Sieve.KEEPS_NONE;
+
+    Wavefront(int shard) {
+        this.shard = shard;
+    }
+
+    void begin(int heapWords, Tracer.Sieve remoteSieve) {
+        marked.clearAll();
+        scanned.clearAll();
+        greyWords.reset(heapWords);
+        words = heapWords;
+        sieve = remoteSieve;
+        cursor = 0;
+        picked = copied = followed = 0;
+        edgeCount = remoteCount = followedEdges = 0;
+        shades.clear();
+    }
+
+    boolean hasGrey() {
+        return cursor != GreyWords.NONE || followed < picked || edgeCount > 0 || !shades.isEmpty();
+    }
+
+    void markBlack(int word, long bits) {
+        marked.setAll(word, bits);
+        scanned.setAll(word, bits);
+    }
+
+    void shade(int slot) {
+        if (!marked.get(slot)) reach(slot);
+    }
+
+    /** The slot may yet turn out to be black or free, when the roots of its word are taken. */
+    private void reach(int slot) {
+        if (slot >>> 6 >= words) return;
+        marked.set(slot);
+        greyWords.add(slot >>> 6);
+        cursor = Math.max(cursor, 0);
+    }
+
+    /** Returns whether the word still has a white object. */
+    boolean takeRoots(int word, long greyRoots, long blackRoots) {
+        long black = scanned.word(word) | blackRoots;
+        long reached = marked.word(word) | greyRoots | black;
+        marked.setWord(word, reached);
+        scanned.setWord(word, black);
+        if (reached != black) greyWords.add(word);
+        return reached != -1;
+    }
+
+    /** Takes the next batch, once the last has been followed. */
+    void pick(int most) {
+        int count = 0;
+        for (int word = Math.max(cursor, 0), looked = 0; count < most && looked < most; looked++) {
+            word = greyWords.next(word);
+            if (word == GreyWords.NONE) break;
+            if (batch.length < count + 64) batch = Arrays.copyOf(batch, 2 * count + 64);
+            long grey = marked.word(word) & ~scanned.word(word);
+            long left = grey;
+            for (; left != 0 && count < most; left &= left - 1)
+                batch[count++] = 64 * word + Long.numberOfTrailingZeros(left);
+            scanned.setAll(word, grey & ~left);
+            if (left == 0) greyWords.remove(word);
+        }
+        picked = count;
+        copied = followed = 0;
+    }
+
+    void makeRoomForEdges(int more) {
+        if (edges.length < edgeCount + more) edges = Arrays.copyOf(edges, (edgeCount + more) * 3 / 2);
+    }
+
+    /**
+     * Follows up to so many of the edges, and returns whether any are left. Where an edge leads, and whether that is marked, is a
+     * toss-up. A branch on either would stop the processor at each cache miss, so the edges are sifted by counting.
+     *
+     * @param exists if given, only the local edges that pass it are followed
+     */
+    boolean follow(int most, @Nullable LongPredicate exists) {
+        int from = followedEdges;
+        int count = Math.min(most, edgeCount - from);
+        int localCount = 0;
+        for (int i = 0; i < count; i++) {
+            long ref = edges[from + i];
+            locals[localCount] = ref;
+            remotes[i - localCount] = ref;
+            localCount += 1 - Integer.signum(Refs.shard(ref) ^ shard);
+        }
+        int kept = sieve.sift(remotes, count - localCount);
+        System.arraycopy(remotes, 0, edges, remoteCount, kept);
+        remoteCount += kept;
+        int whites = 0;
+        for (int i = 0; i < localCount; i++) {
+            long ref = locals[i];
+            locals[whites] = ref;
+            whites += 1 - marked.bit(Refs.slot(ref));
+        }
+        for (int i = 0; i < whites; i++) if (exists == null || exists.test(locals[i])) reach(Refs.slot(locals[i]));
+        followedEdges += count;
+        if (followedEdges < edgeCount) return true;
+        edgeCount = followedEdges = 0;
+        return false;
+    }
+
+    /** Takes up to so many of the shades, and returns how many that was. */
+    int takeShades(int most) {
+        int count = Math.min(most, shades.size());
+        for (int i = 0; i < count; i++) shade(shades.removeAt(shades.size() - 1));
+        return count;
+    }
+
+    /** The edges of all that has been copied have been followed, but perhaps for the last object, which is wide. */
+    void endFollowing(boolean isInWide) {
+        followed = isInWide ? copied - 1 : copied;
+        // The cursor is left at the start of the batch, since most objects lie beside those that point to them.
+        cursor = greyWords.next(picked == 0 ? 0 : batch[0] >>> 6);
+    }
+
+    /** Lets go of the room that a rare, large loan took. Nothing may be grey. */
+    void trim() {
+        if (edges.length > MAX_IDLE_LENGTH) edges = new long[0];
+        if (shades.capacity() > MAX_IDLE_LENGTH) shades = new IntArrayList();
+    }
+
+    long sizeBytes() {
+        return marked.sizeBytes()
+                + scanned.sizeBytes()
+                + greyWords.sizeBytes()
+                + (long) Integer.BYTES * (batch.length + shades.capacity())
+                + (long) Long.BYTES * edges.length;
+    }
+}
