@@ -182,6 +182,10 @@ public final class LocalCollector implements Tracer.Policy {
         sweptNs = nowNs;
     }
 
+    public boolean isResting() {
+        return stage == Stage.RESTING;
+    }
+
     public boolean isTracing() {
         return stage == Stage.TRACING;
     }
