@@ -41,7 +41,7 @@ final class LockMonitor {
     }
 
     void endTurn() {
-        if (locks.prepared().isEmpty()) return;
+        if (locks.preparedCount() == 0) return;
         long nowNs = loop.nanoTime();
         if (nowNs - nextCheckNs >= 0) {
             nextCheckNs = nowNs + CHECK_NS;
@@ -52,7 +52,7 @@ final class LockMonitor {
 
     private Map<Integer, List<TransactionId>> overdueByHome(long nowNs) {
         Map<Integer, List<TransactionId>> overdue = new TreeMap<>();
-        for (LockTable.Prepared prepared : locks.prepared()) {
+        for (LockTable.Prepared prepared : locks.preparedInAnyOrder()) {
             if (prepared.seenInTerm != term) {
                 prepared.seenInTerm = term;
                 prepared.inquireAtNs = nowNs + prepared.patienceMs * 1_000_000L;
@@ -61,6 +61,7 @@ final class LockMonitor {
                 overdue.computeIfAbsent(prepared.home, _ -> new ArrayList<>()).add(prepared.id);
             }
         }
+        for (List<TransactionId> ofHome : overdue.values()) ofHome.sort(null);
         return overdue;
     }
 

@@ -14,6 +14,7 @@ import java.util.function.LongUnaryOperator;
  *
  * @param tableBytesOfNode M2: the room that any node has for its members' tables, given its limit on objects
  * @param recallKey D2: a secret that is the same on all the nodes of a cluster
+ * @param hashSeed M4: for tables whose keys a program chooses. It is a secret of this node, and no result depends on it
  */
 public record ShardContext(
         Loop loop,
@@ -24,7 +25,8 @@ public record ShardContext(
         TurnBudget turn,
         VersionRange versions,
         LongUnaryOperator tableBytesOfNode,
-        LongSupplier recallKey) {
+        LongSupplier recallKey,
+        long hashSeed) {
     /** For shards that share no turn with any others. */
     public ShardContext(
             Loop loop, Routes routes, CollectorSettings settings, ShardObserver observer, MemoryBudget budget) {
@@ -37,6 +39,7 @@ public record ShardContext(
                 new TurnBudget(),
                 VersionRange.SPOKEN,
                 _ -> Long.MAX_VALUE,
-                () -> 0);
+                () -> 0,
+                0);
     }
 }

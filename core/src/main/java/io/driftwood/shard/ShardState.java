@@ -45,7 +45,7 @@ final class ShardState implements RootProvider {
     final OutgoingMigrations outgoing;
     final IncomingMigrations incoming;
     final ClientSessions sessions;
-    final LockTable locks = new LockTable();
+    final LockTable locks;
     final ClaimTable claims = new ClaimTable();
     final Outbox outbox;
     final TransactionHome home;
@@ -79,6 +79,7 @@ final class ShardState implements RootProvider {
         observer = context.observer();
         spoken = context.versions();
         heap = new Heap(id);
+        locks = new LockTable(context.hashSeed());
         collector = new ShardCollector(
                 heap, this, new GcContext(context.loop(), context.routes(), context.settings(), context.turn()));
         mutator = new Mutator(heap, collector, locks, claims);
@@ -108,6 +109,7 @@ final class ShardState implements RootProvider {
         // Only between entries: a commit checks its room once, and must not then lose it by opening a word.
         if (hasSettings()) heap.countGapsBeyond(gaps.bytes(limitBytes));
         sessions.quota.beginEntry(limitBytes, clockMs);
+        locks.beginEntry(clockMs);
         claims.expire(clockMs);
         roots.delegated.beginEntry(clockMs);
         channels.endLeasesDueBy(clockMs);

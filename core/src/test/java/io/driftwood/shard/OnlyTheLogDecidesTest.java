@@ -32,7 +32,8 @@ class OnlyTheLogDecidesTest {
                     own.turn(),
                     own.versions(),
                     own.tableBytesOfNode(),
-                    own.recallKey()));
+                    own.recallKey(),
+                    own.hashSeed() + 1));
             rig.switchTo(ShardSettings.SINCE_PROTOCOL);
             long holder = rig.allocate(Rig.REMOTE);
             rig.barrierOn(1);

@@ -86,7 +86,8 @@ final class Rig implements AutoCloseable {
                 new TurnBudget(),
                 new VersionRange(VersionRange.FIRST, VersionRange.SPOKEN.newest()),
                 _ -> nodeTableBytes,
-                () -> 7);
+                () -> 7,
+                0);
         leader = newMember();
         follower = newMember();
         int[] nodes = {1};

@@ -116,12 +116,9 @@ public final class Effects {
         return IntStream.range(0, count()).mapToLong(this::target).distinct();
     }
 
-    /** It takes no more room than it needs. */
-    public Effects copy() {
-        Effects copy = new Effects();
-        append(list, copy.list);
-        append(images, copy.images);
-        return copy;
+    void copyFrom(Effects other) {
+        append(other.list, list.truncate(0));
+        append(other.images, images.truncate(0));
     }
 
     private static void append(Writer from, Writer to) {

@@ -1,8 +1,9 @@
 package io.driftwood.shard.access;
 
+import static io.driftwood.shard.access.LongHeaps.EMPTY;
+import static java.util.Objects.requireNonNull;
+
 import io.driftwood.wire.TableLayout;
-import java.util.HashMap;
-import java.util.Map;
 
 /**
  * X12: the locks on single keys of {@link TableLayout tables}, which let transactions on different keys share one. A lock on a key
@@ -20,18 +21,24 @@ public final class EntryLocks {
     private static final int MAX_KEY_BYTES = 256;
     private static final int MAX_TABLE_BYTES = 32 << 10;
 
-    private final LockTable.Holders<Long> tableUsers = new LockTable.Holders<>();
-    private final LockTable.Holders<Long> tableWriters = new LockTable.Holders<>();
-    private final LockTable.Holders<TableKey> keyUsers = new LockTable.Holders<>();
-    private final LockTable.Holders<TableKey> keyWriters = new LockTable.Holders<>();
-    private final Map<Long, Integer> insertions = new HashMap<>();
+    private final LongHeaps heaps;
+    private final RowTable<Holders> tables;
+    private final RowTable<Holders> keys;
+    private final Holders nobody = new Holders();
 
-    /** M4: a program chooses the key. Those that have an order are kept in a tree if they share a bucket. */
-    private record TableKey(long table, int hash) implements Comparable<TableKey> {
-        @Override
-        public int compareTo(TableKey other) {
-            return table != other.table ? Long.compare(table, other.table) : Integer.compare(hash, other.hash);
-        }
+    /** Of one key, or of all the keys of a table. */
+    private static final class Holders extends RowTable.Row<Holders> {
+        // Heaps of their ranks. The writers are users too.
+        int users;
+        int writers;
+
+        int insertions;
+    }
+
+    EntryLocks(LongHeaps heaps, long seed) {
+        this.heaps = heaps;
+        this.tables = new RowTable<>(seed, Holders::new);
+        this.keys = new RowTable<>(seed, Holders::new);
     }
 
     /** Whether a write of such a key may go by that key's lock. If not, it needs the table to itself. */
@@ -39,52 +46,71 @@ public final class EntryLocks {
         return tableBytes <= MAX_TABLE_BYTES && keyBytes <= MAX_KEY_BYTES;
     }
 
+    private Holders on(long table) {
+        Holders holders = tables.find(table, 0);
+        return holders == null ? nobody : holders;
+    }
+
+    private Holders on(long table, byte[] key, int at, int length) {
+        Holders holders = keys.find(table, TableLayout.hash(key, at, length));
+        return holders == null ? nobody : holders;
+    }
+
     public void checkReadable(long table, byte[] key, int at, int length) {
-        if (tableWriters.has(table))
-            keyWriters.checkNone(new TableKey(table, TableLayout.hash(key, at, length)), table);
+        if (hasWriters(table)) ObjectLocks.checkNone(heaps, on(table, key, at, length).writers, table);
     }
 
     public void checkWritable(long table, byte[] key, int at, int length) {
-        if (tableUsers.has(table)) keyUsers.checkNone(new TableKey(table, TableLayout.hash(key, at, length)), table);
+        if (on(table).users != EMPTY) ObjectLocks.checkNone(heaps, on(table, key, at, length).users, table);
     }
 
     /** How many entries a table may have and still take a value. A decision can't fail, so each pending insertion keeps a place. */
     public int capacity(long table, int asked) {
-        return insertions.isEmpty()
-                ? asked
-                : Math.min(asked, TableLayout.MAX_ENTRIES - insertions.getOrDefault(table, 0));
+        return Math.min(asked, TableLayout.MAX_ENTRIES - on(table).insertions);
     }
 
     void checkNoWriters(long table) {
-        tableWriters.checkNone(table, table);
+        ObjectLocks.checkNone(heaps, on(table).writers, table);
     }
 
     void checkNoUsers(long table) {
-        tableUsers.checkNone(table, table);
-    }
-
-    void add(Lock.OnKey lock, long rank) {
-        TableKey key = new TableKey(lock.object(), lock.keyHash());
-        tableUsers.add(lock.object(), rank);
-        if (lock.use() != Lock.KeyUse.READ_TAG) keyUsers.add(key, rank);
-        if (!lock.writes()) return;
-        tableWriters.add(lock.object(), rank);
-        keyWriters.add(key, rank);
-        if (lock.use() == Lock.KeyUse.INSERT) insertions.merge(lock.object(), 1, Integer::sum);
-    }
-
-    void remove(Lock.OnKey lock, long rank) {
-        TableKey key = new TableKey(lock.object(), lock.keyHash());
-        tableUsers.remove(lock.object(), rank);
-        if (lock.use() != Lock.KeyUse.READ_TAG) keyUsers.remove(key, rank);
-        if (!lock.writes()) return;
-        tableWriters.remove(lock.object(), rank);
-        keyWriters.remove(key, rank);
-        if (lock.use() == Lock.KeyUse.INSERT)
-            insertions.computeIfPresent(lock.object(), (_, count) -> count == 1 ? null : count - 1);
+        ObjectLocks.checkNone(heaps, on(table).users, table);
     }
 
     boolean hasWriters(long table) {
-        return tableWriters.has(table);
+        return on(table).writers != EMPTY;
+    }
+
+    void add(LockList locks, int lock, long rank) {
+        Lock.KeyUse use = locks.keyUse(lock);
+        int node = locks.nodes(lock);
+        add(tables.open(locks.object(lock), 0), use, node, rank);
+        if (use != Lock.KeyUse.READ_TAG) add(keys.open(locks.object(lock), locks.part(lock)), use, node + 2, rank);
+    }
+
+    private void add(Holders holders, Lock.KeyUse use, int node, long rank) {
+        holders.users = heaps.add(holders.users, node, rank);
+        if (use.writes()) holders.writers = heaps.add(holders.writers, node + 1, rank);
+        if (use == Lock.KeyUse.INSERT) holders.insertions++;
+    }
+
+    void remove(LockList locks, int lock) {
+        Lock.KeyUse use = locks.keyUse(lock);
+        int node = locks.nodes(lock);
+        remove(tables, locks.object(lock), 0, use, node);
+        if (use != Lock.KeyUse.READ_TAG) remove(keys, locks.object(lock), locks.part(lock), use, node + 2);
+    }
+
+    private void remove(RowTable<Holders> rows, long table, int hash, Lock.KeyUse use, int node) {
+        Holders holders = requireNonNull(rows.find(table, hash));
+        holders.users = heaps.remove(holders.users, node);
+        if (use.writes()) holders.writers = heaps.remove(holders.writers, node + 1);
+        if (use == Lock.KeyUse.INSERT) holders.insertions--;
+        if (holders.users == EMPTY) rows.recycle(holders);
+    }
+
+    void clear() {
+        tables.clear();
+        keys.clear();
     }
 }

@@ -1,130 +1,132 @@
 package io.driftwood.shard.access;
 
+import static io.driftwood.shard.access.LongHeaps.EMPTY;
 import static io.driftwood.wire.Invariants.check;
+import static java.util.Objects.requireNonNull;
 
 import io.driftwood.wire.BoundedAdd;
 import io.driftwood.wire.Outcome;
-import java.util.Map;
-import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
-/**
- * X5, X10: the locks on one object, as the ranks of their holders. Most objects have one lock for a few milliseconds, so each part is
- * made only when it is needed.
- */
+/** X5, X10: the locks on objects and on their longs, as the ranks of their holders. A refusal names the highest rank that is in the way. */
 final class ObjectLocks {
-    private static final Escrow NOTHING_PENDING = new Escrow();
+    private final LongHeaps heaps;
+    private final RowTable<Holders> objects;
+    private final RowTable<Escrow> longs;
+    private final Holders nobody = new Holders();
+    private final Escrow nothingPending = new Escrow();
 
-    private final long object;
-    private int count;
-    private boolean hasWriter;
-    private long writer;
-    private final SortedLongs readers = new SortedLongs();
+    /** Each is a heap of ranks. */
+    private static final class Holders extends RowTable.Row<Holders> {
+        int writer;
+        int readers;
 
-    /** Those who have read every long. */
-    private final SortedLongs wholeReaders = new SortedLongs();
+        /** Those who have read every long. */
+        int wholeReaders;
 
-    private final SortedLongs adders = new SortedLongs();
-
-    /** M4: a program chooses the fields, so they are not hashed. */
-    private @Nullable Map<Integer, OfLong> longs;
-
-    private static final class OfLong {
-        final SortedLongs readers = new SortedLongs();
-        final SortedLongs adders = new SortedLongs();
-        final Escrow escrow = new Escrow();
+        int adders;
     }
 
-    ObjectLocks(long object) {
-        this.object = object;
+    ObjectLocks(LongHeaps heaps, long seed) {
+        this.heaps = heaps;
+        this.objects = new RowTable<>(seed, Holders::new);
+        this.longs = new RowTable<>(seed, Escrow::new);
     }
 
-    boolean isEmpty() {
-        return count == 0;
+    private Holders on(long object) {
+        Holders holders = objects.find(object, 0);
+        return holders == null ? nobody : holders;
     }
 
-    boolean hasWriter() {
-        return hasWriter;
+    private Escrow on(long object, int field) {
+        Escrow escrow = longs.find(object, field);
+        return escrow == null ? nothingPending : escrow;
     }
 
-    boolean hasAdders() {
-        return !adders.isEmpty();
+    boolean hasWriter(long object) {
+        return on(object).writer != EMPTY;
     }
 
-    void checkNoWriter() {
-        if (hasWriter) throw locked(writer);
+    boolean hasAdders(long object) {
+        return on(object).adders != EMPTY;
     }
 
-    void checkUnread() {
-        checkNone(readers);
+    void checkNoWriter(long object) {
+        checkNone(heaps, on(object).writer, object);
     }
 
-    void checkUnread(int field) {
-        checkNone(wholeReaders);
-        OfLong locks = find(field);
-        if (locks != null) checkNone(locks.readers);
+    void checkUnread(long object) {
+        checkNone(heaps, on(object).readers, object);
     }
 
-    void checkNoAdds(int field) {
-        OfLong locks = find(field);
-        if (field == LockTable.ALL_LONGS) checkNone(adders);
-        else if (locks != null) checkNone(locks.adders);
+    void checkUnread(long object, int field) {
+        Holders holders = on(object);
+        if (holders.readers == EMPTY) return;
+        checkNone(heaps, holders.wholeReaders, object);
+        checkNone(heaps, on(object, field).readers, object);
     }
 
-    boolean isWithinBounds(int field, long value, BoundedAdd add) {
-        OfLong locks = find(field);
-        Escrow.Verdict verdict = (locks == null ? NOTHING_PENDING : locks.escrow).judge(value, add);
-        if (verdict == Escrow.Verdict.WAIT) checkNoAdds(field);
+    void checkNoAdds(long object, int field) {
+        checkNone(heaps, field == LockTable.ALL_LONGS ? on(object).adders : on(object, field).adders, object);
+    }
+
+    boolean isWithinBounds(long object, int field, long value, BoundedAdd add) {
+        Escrow.Verdict verdict = on(object, field).judge(value, add, heaps);
+        if (verdict == Escrow.Verdict.WAIT) checkNoAdds(object, field);
         check(verdict != Escrow.Verdict.WAIT, "X10: an add waits only for pending ones");
         return verdict == Escrow.Verdict.ADMIT;
     }
 
-    private @Nullable OfLong find(int field) {
-        return longs == null ? null : longs.get(field);
+    static void checkNone(LongHeaps heaps, int holders, long object) {
+        if (holders != EMPTY) throw new RequestFailure(Outcome.LOCKED, heaps.greatest(holders), object);
     }
 
-    private void checkNone(SortedLongs holders) {
-        if (!holders.isEmpty()) throw locked(holders.last());
-    }
-
-    private RequestFailure locked(long rank) {
-        return new RequestFailure(Outcome.LOCKED, rank, object);
-    }
-
-    /** Takes a lock, or lets go of it. */
-    void change(Lock lock, long rank, boolean takes) {
-        count += takes ? 1 : -1;
-        switch (lock) {
-            case Lock.Exclusive _ -> {
-                check(hasWriter != takes, "X5: an object has one writer");
-                hasWriter = takes;
-                writer = rank;
+    /** A lock's first node is among its object's holders, and the others are among those of its long. */
+    void add(LockList locks, int lock, long rank) {
+        long object = locks.object(lock);
+        int field = locks.part(lock);
+        int node = locks.nodes(lock);
+        Holders holders = objects.open(object, 0);
+        Lock kind = locks.kind(lock);
+        if (kind == Lock.EXCLUSIVE) {
+            check(holders.writer == EMPTY, "X5: an object has one writer");
+            holders.writer = heaps.add(holders.writer, node, rank);
+        } else if (kind == Lock.ADD) {
+            holders.adders = heaps.add(holders.adders, node, rank);
+            longs.open(object, field).add(locks, lock, rank, heaps, node + 1);
+        } else {
+            holders.readers = heaps.add(holders.readers, node, rank);
+            if (field == LockTable.ALL_LONGS) {
+                holders.wholeReaders = heaps.add(holders.wholeReaders, node + 1, rank);
+            } else if (field != LockTable.NO_LONG) {
+                Escrow escrow = longs.open(object, field);
+                escrow.readers = heaps.add(escrow.readers, node + 1, rank);
             }
-            case Lock.Shared(long _, int field) -> {
-                change(readers, rank, takes);
-                if (field == LockTable.ALL_LONGS) change(wholeReaders, rank, takes);
-                else if (field != LockTable.NO_LONG) changeLong(field, null, rank, takes);
-            }
-            case Lock.Add(long _, int field, BoundedAdd add) -> {
-                change(adders, rank, takes);
-                changeLong(field, add, rank, takes);
-            }
-            case Lock.OnKey key -> throw new AssertionError(key);
         }
     }
 
-    private static void change(SortedLongs holders, long rank, boolean takes) {
-        if (takes) holders.add(rank);
-        else holders.remove(rank);
+    void remove(LockList locks, int lock) {
+        long object = locks.object(lock);
+        int field = locks.part(lock);
+        int node = locks.nodes(lock);
+        Holders holders = requireNonNull(objects.find(object, 0));
+        Lock kind = locks.kind(lock);
+        if (kind == Lock.EXCLUSIVE) holders.writer = heaps.remove(holders.writer, node);
+        else if (kind == Lock.ADD) holders.adders = heaps.remove(holders.adders, node);
+        else holders.readers = heaps.remove(holders.readers, node);
+
+        if (field == LockTable.ALL_LONGS) {
+            holders.wholeReaders = heaps.remove(holders.wholeReaders, node + 1);
+        } else if (kind != Lock.EXCLUSIVE && field != LockTable.NO_LONG) {
+            Escrow escrow = requireNonNull(longs.find(object, field));
+            if (kind == Lock.ADD) escrow.remove(locks.delta(lock), heaps, node + 1);
+            else escrow.readers = heaps.remove(escrow.readers, node + 1);
+            if ((escrow.readers | escrow.adders) == EMPTY) longs.recycle(escrow);
+        }
+        if ((holders.writer | holders.readers | holders.adders) == EMPTY) objects.recycle(holders);
     }
 
-    /** @param add null for a reader */
-    private void changeLong(int field, @Nullable BoundedAdd add, long rank, boolean takes) {
-        if (longs == null) longs = new TreeMap<>();
-        OfLong locks = longs.computeIfAbsent(field, _ -> new OfLong());
-        change(add == null ? locks.readers : locks.adders, rank, takes);
-        if (add != null && takes) locks.escrow.add(add);
-        else if (add != null) locks.escrow.remove(add);
-        if (locks.readers.isEmpty() && locks.adders.isEmpty()) longs.remove(field);
+    void clear() {
+        objects.clear();
+        longs.clear();
     }
 }

@@ -9,6 +9,7 @@ import io.driftwood.shard.access.Effects;
 import io.driftwood.shard.access.Effects.Kind;
 import io.driftwood.shard.access.EntryLocks;
 import io.driftwood.shard.access.Lock;
+import io.driftwood.shard.access.LockList;
 import io.driftwood.shard.access.LockTable;
 import io.driftwood.shard.access.Mutator;
 import io.driftwood.shard.access.NamedRoots;
@@ -54,7 +55,7 @@ final class Edits {
     private final TreeMap<String, Long> newRoots = new TreeMap<>();
     private final TreeSet<Long> acknowledged = new TreeSet<>();
     private boolean ignoresClaims;
-    private @Nullable List<Lock> wantedLocks;
+    private @Nullable LockList wantedLocks;
     private long growthBytes;
     private int sends;
     private int keysLocked;
@@ -91,7 +92,7 @@ final class Edits {
      *
      * @param wantedLocks where a prepare's locks are added. Null at the home, which takes none
      */
-    boolean check(Reader in, int program, boolean ignoresClaims, @Nullable List<Lock> wantedLocks) {
+    boolean check(Reader in, int program, boolean ignoresClaims, @Nullable LockList wantedLocks) {
         this.ignoresClaims = ignoresClaims;
         this.wantedLocks = wantedLocks;
         while (in.hasMore()) {
@@ -168,7 +169,7 @@ final class Edits {
         endObject();
         object = target;
         firstEffect = effects.count();
-        firstLock = wantedLocks == null ? 0 : wantedLocks.size();
+        firstLock = wantedLocks == null ? 0 : wantedLocks.count();
         sendsBefore = sends;
         highestLongEdited = -1;
         isExclusive = false;
@@ -192,13 +193,13 @@ final class Edits {
             staged.clear();
         }
         if (wantedLocks != null && isExclusive) {
-            wantedLocks.subList(firstLock, wantedLocks.size()).clear();
-            wantedLocks.add(new Lock.Exclusive(object));
+            wantedLocks.truncate(firstLock);
+            wantedLocks.addExclusive(object);
         }
     }
 
     /** X12. Other keys may come and go before the decision, so neither an image nor an entry's number would still be right. */
-    private void keepByKey(List<Lock> wanted) {
+    private void keepByKey(LockList wanted) {
         if (!staged.isEmpty()) {
             // The spare room in the table's cell may be used up by then.
             int size = staged.image().length();
@@ -210,7 +211,7 @@ final class Edits {
             Kind kind = edit.inserts ? Kind.INSERT_ENTRY : Kind.SET_ENTRY;
             effects.addEntry(kind, object, edit.request, edit.keyAt, edit.keyLength, edit.value);
             int hash = TableLayout.hash(edit.request, edit.keyAt, edit.keyLength);
-            wanted.add(new Lock.OnKey(object, hash, edit.inserts ? Lock.KeyUse.INSERT : Lock.KeyUse.WRITE));
+            wanted.addOnKey(object, hash, edit.inserts ? Lock.KeyUse.INSERT : Lock.KeyUse.WRITE);
         }
     }
 
@@ -269,7 +270,7 @@ final class Edits {
         BoundedAdd add = BoundedAdd.read(in);
         locks.checkAdd(object, field, staged.isEmpty() ? heap.getLong(slot, field) : staged.getLong(field), add);
         change(Kind.ADD, field, add.delta());
-        if (wantedLocks != null) wantedLocks.add(new Lock.Add(object, field, add));
+        if (wantedLocks != null) wantedLocks.addEscrow(object, field, add);
     }
 
     private void setBytes(long header, Reader in) {
@@ -362,7 +363,7 @@ final class Edits {
         // X9: a plain send that keeps finding the tail locked claims it, so that the locks run out.
         if (wantedLocks != null && !ignoresClaims) claims.checkNoWriterWaits(object);
         channels.checkSend(object, sends - sendsBefore);
-        if (wantedLocks != null && sends == sendsBefore) wantedLocks.add(new Lock.Exclusive(object));
+        if (wantedLocks != null && sends == sendsBefore) wantedLocks.addExclusive(object);
         effects.add(Kind.SEND, object, 0, in.i64());
         sends++;
     }
@@ -372,7 +373,7 @@ final class Edits {
         long cell = in.i64();
         channels.checkAcknowledgement(object, cell, in.i32(), program);
         if (!acknowledged.add(cell)) throw new RequestFailure(Outcome.LEASE_ENDED);
-        if (wantedLocks != null) wantedLocks.add(new Lock.Exclusive(cell));
+        if (wantedLocks != null) wantedLocks.addExclusive(cell);
         effects.add(Kind.ACKNOWLEDGE, object, 0, cell);
     }
 

@@ -3,6 +3,7 @@ package io.driftwood.shard.commit;
 import io.driftwood.heap.Heap;
 import io.driftwood.shard.access.ChannelQueues;
 import io.driftwood.shard.access.Lock;
+import io.driftwood.shard.access.LockList;
 import io.driftwood.shard.access.LockTable;
 import io.driftwood.shard.access.Mutator;
 import io.driftwood.shard.access.NamedRoots;
@@ -108,18 +109,17 @@ public final class Guards {
         };
     }
 
-    /** X5: the lock that keeps the latest guard true, or null if it needs none. */
-    @Nullable
-    Lock latestLock() {
-        if (bounds != null) return new Lock.Add(object, longField, bounds);
-        return object == Refs.NULL ? null : new Lock.Shared(object, longField);
+    /** X5: adds the lock that keeps the latest guard true, if it needs one. */
+    void addLatestLock(LockList wanted) {
+        if (bounds != null) wanted.addEscrow(object, longField, bounds);
+        else if (object != Refs.NULL) wanted.addShared(object, longField);
     }
 
-    /** X12: a narrower lock that does as well, or null if there is none. */
-    Lock.@Nullable OnKey latestKeyLock(byte[] request) {
-        if (keyUse == null) return null;
-        return new Lock.OnKey(
-                object, keyUse == Lock.KeyUse.READ ? TableLayout.hash(request, keyAt, keyLength) : 0, keyUse);
+    /** X12: adds a narrower lock that does as well, and says whether there is one. */
+    boolean addLatestKeyLock(byte[] request, LockList wanted) {
+        if (keyUse == null) return false;
+        wanted.addOnKey(object, keyUse == Lock.KeyUse.READ ? TableLayout.hash(request, keyAt, keyLength) : 0, keyUse);
+        return true;
     }
 
     private int readsLong(int field) {

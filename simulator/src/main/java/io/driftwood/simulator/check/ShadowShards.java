@@ -107,7 +107,8 @@ public final class ShadowShards implements AutoCloseable {
                 new TurnBudget(),
                 new VersionRange(VersionRange.FIRST, Character.MAX_VALUE),
                 DirectorySettings.DEFAULT::tableBytesOfNode,
-                () -> 0);
+                () -> 0,
+                0);
     }
 
     /** The shadows of a cluster that is founded on copies of these shards, of any time. */
