@@ -1,31 +1,20 @@
 package io.driftwood.shard.access;
 
 import io.driftwood.heap.Heap;
+import io.driftwood.heap.KeyFinder;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.TableLayout;
-import io.driftwood.wire.Writer;
-import java.util.Arrays;
-import java.util.function.IntUnaryOperator;
 
 /** Looks up keys in the {@link TableLayout tables} of a heap. */
 public final class TableSearch {
-    private static final int MAX_IDLE_BYTES = 4096;
-    private static final byte[] NO_KEY = {};
-
     private final Heap heap;
-    private final IntUnaryOperator compareToBlob = this::compareToBlob;
-    private final Writer stored = new Writer();
-
-    // Of the search that is running.
-    private int table;
-    private byte[] request = NO_KEY;
-    private int keyAt;
-    private int keyLength;
+    private final KeyFinder finder;
 
     public TableSearch(Heap heap) {
         this.heap = heap;
+        this.finder = new KeyFinder(heap);
     }
 
     /** As {@link TableLayout#search}, for one who reads the key that comes next in a request. */
@@ -40,13 +29,7 @@ public final class TableSearch {
 
     /** The object must be a table. */
     public int find(int slot, byte[] key, int at, int length) {
-        table = slot;
-        request = key;
-        keyAt = at;
-        keyLength = length;
-        int entry = TableLayout.search(entries(slot), compareToBlob);
-        request = NO_KEY;
-        return entry;
+        return finder.find(slot, key, at, length);
     }
 
     public int entries(int slot) {
@@ -58,16 +41,8 @@ public final class TableSearch {
         return entry < 0 ? Refs.NULL : heap.getRef(slot, entry);
     }
 
-    private int compareToBlob(int blob) {
-        return compare(request, keyAt, keyLength, table, blob);
-    }
-
-    /** Compares a key with a byte field of any object. M4: a byte more than the key decides, so it costs no more than the key is long. */
-    public int compare(byte[] key, int at, int length, int slot, int blob) {
-        int from = heap.blobOffset(slot, blob);
-        heap.copy(slot, from, Math.min(heap.blobOffset(slot, blob + 1) - from, length + 1), stored);
-        int order = Arrays.compareUnsigned(key, at, at + length, stored.array(), 0, stored.length());
-        stored.reset(MAX_IDLE_BYTES);
-        return order;
+    /** For a byte field of any object. */
+    public boolean isBlob(int slot, int blob, byte[] key, int at, int length) {
+        return finder.isBlob(slot, blob, key, at, length);
     }
 }

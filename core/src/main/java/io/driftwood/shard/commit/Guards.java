@@ -139,7 +139,7 @@ public final class Guards {
 
     private boolean hasBlob(int slot, int blob, Reader in) {
         int length = in.i32();
-        return tables.compare(in.array(), in.skip(length), length, slot, blob) == 0;
+        return tables.isBlob(slot, blob, in.array(), in.skip(length), length);
     }
 
     private boolean hasImage(int slot, long header, Reader in) {
