@@ -105,8 +105,9 @@ public final class EdgeWriter {
         }
         // A table's edges shift when an entry comes or goes.
         int shift = has - had;
+        heap.copy(slot, ObjectLayout.refOffset(0), Long.BYTES * had, piece.truncate(0));
         for (int field = had - 1; field >= 0; field--) {
-            long ref = heap.getRef(slot, field);
+            long ref = Bytes.i64(piece.array(), Long.BYTES * field);
             if (ref != refIn(image, at, field) && ref != refIn(image, at, field + shift))
                 barrier.onDelete(slot, had, ref);
         }

@@ -167,14 +167,15 @@ public final class ObjectLayout {
     public static boolean isValid(byte[] bytes, int at, int size) {
         if (at < 0 || size < HEADER_BYTES || size > MAX_BYTES || size > bytes.length - at) return false;
         long header = Bytes.i64(bytes, at);
-        if (dataOffset(header) > size) return false;
+        int data = dataOffset(header);
+        if (data > size) return false;
         int end = 0;
-        for (int blob = 0; blob < blobs(header); blob++) {
-            int next = Bytes.i32(bytes, at + endOffset(header, blob));
+        for (int endAt = at + endOffset(header, 0); endAt < at + data; endAt += Integer.BYTES) {
+            int next = Bytes.i32(bytes, endAt);
             if (next < end) return false;
             end = next;
         }
-        return end == size - dataOffset(header);
+        return end == size - data;
     }
 
     /** Checks the image at the reader's position, moves past it, and returns its size. */

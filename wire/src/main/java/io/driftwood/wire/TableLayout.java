@@ -32,6 +32,11 @@ public final class TableLayout {
         return entries <= MAX_ENTRIES && ObjectLayout.longs(header) == 1 && ObjectLayout.blobs(header) == entries + 2;
     }
 
+    /** How much an entry adds to its table's image. */
+    public static int entryBytes(int keyLength) {
+        return Long.BYTES + Integer.BYTES + keyLength;
+    }
+
     /** Stands for a key in locks and claims. */
     public static int hash(byte[] key, int at, int length) {
         CRC32C hash = new CRC32C();
@@ -76,7 +81,7 @@ public final class TableLayout {
         copy(table, ObjectLayout.refOffset(0), ObjectLayout.refOffset(entry), out)
                 .i64(value);
         copy(table, ObjectLayout.refOffset(entry), ObjectLayout.endOffset(header, entry + 1), out);
-        for (int blob = entry; blob < entries + 2; blob++) out.i32(end(table, header, blob) + length);
+        copyEnds(table, ObjectLayout.endOffset(header, entry), data, length, out);
         copy(table, data, gap, out).raw(key, at, length);
         copy(table, gap, data + end(table, header, entries + 1), out);
     }
@@ -91,9 +96,15 @@ public final class TableLayout {
         out.i64(ObjectLayout.header(ObjectLayout.type(header), entries - 1, 1, entries + 1));
         copy(table, ObjectLayout.refOffset(0), ObjectLayout.refOffset(entry), out);
         copy(table, ObjectLayout.refOffset(entry + 1), ObjectLayout.endOffset(header, entry + 1), out);
-        for (int blob = entry + 2; blob < entries + 2; blob++) out.i32(end(table, header, blob) - (to - from));
+        copyEnds(table, ObjectLayout.endOffset(header, entry + 2), data, from - to, out);
         copy(table, data, from, out);
         copy(table, to, data + end(table, header, entries + 1), out);
+    }
+
+    private static void copyEnds(byte[] table, int from, int to, int shift, Writer out) {
+        int distance = out.reserve(to - from) - from;
+        byte[] copy = out.array();
+        for (int at = from; at < to; at += Integer.BYTES) Bytes.putI32(copy, at + distance, Bytes.i32(table, at) + shift);
     }
 
     private static int end(byte[] table, long header, int blob) {

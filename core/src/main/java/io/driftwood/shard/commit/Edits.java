@@ -1,7 +1,5 @@
 package io.driftwood.shard.commit;
 
-import static java.util.Objects.requireNonNull;
-
 import io.driftwood.heap.Heap;
 import io.driftwood.shard.access.ChannelQueues;
 import io.driftwood.shard.access.ClaimTable;
@@ -18,6 +16,7 @@ import io.driftwood.shard.access.Shapes;
 import io.driftwood.shard.access.ShardParts;
 import io.driftwood.shard.access.TableSearch;
 import io.driftwood.wire.BoundedAdd;
+import io.driftwood.wire.Bytes;
 import io.driftwood.wire.ClaimedUse;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Op;
@@ -182,7 +181,7 @@ final class Edits {
         if (!keyEdits.isEmpty()) {
             // An add to the tag is no edit of a key.
             if (highestLongEdited >= 0) takeExclusively();
-            if (!isExclusive) keepByKey(requireNonNull(wantedLocks));
+            if (!isExclusive) keepByKey();
             keyEdits.clear();
         }
         if (!staged.isEmpty()) {
@@ -199,20 +198,23 @@ final class Edits {
     }
 
     /** X12. Other keys may come and go before the decision, so neither an image nor an entry's number would still be right. */
-    private void keepByKey(LockList wanted) {
-        if (!staged.isEmpty()) {
-            // The spare room in the table's cell may be used up by then.
-            int size = staged.image().length();
-            growthBytes += Math.max(heap.growth(slot, size), size - heap.imageBytes(slot));
-            staged.clear();
-        }
+    private void keepByKey() {
+        if (!staged.isEmpty()) growthBytes += growthByKey(staged.image().length());
+        staged.clear();
         effects.truncate(firstEffect);
-        for (KeyEdit edit : keyEdits) {
-            Kind kind = edit.inserts ? Kind.INSERT_ENTRY : Kind.SET_ENTRY;
-            effects.addEntry(kind, object, edit.request, edit.keyAt, edit.keyLength, edit.value);
-            int hash = TableLayout.hash(edit.request, edit.keyAt, edit.keyLength);
-            wanted.addOnKey(object, hash, edit.inserts ? Lock.KeyUse.INSERT : Lock.KeyUse.WRITE);
-        }
+        for (KeyEdit edit : keyEdits) keepKey(edit.request, edit.keyAt, edit.keyLength, edit.value, edit.inserts);
+    }
+
+    /** The spare room in the table's cell may be used up by the time of the decision. */
+    private int growthByKey(int size) {
+        return Math.max(heap.growth(slot, size), size - heap.imageBytes(slot));
+    }
+
+    private void keepKey(byte[] request, int at, int length, long value, boolean inserts) {
+        effects.addEntry(inserts ? Kind.INSERT_ENTRY : Kind.SET_ENTRY, object, request, at, length, value);
+        if (wantedLocks != null)
+            wantedLocks.addOnKey(
+                    object, TableLayout.hash(request, at, length), inserts ? Lock.KeyUse.INSERT : Lock.KeyUse.WRITE);
     }
 
     /** Reads the target of an edit that needs the object to itself, and returns the header that the earlier edits leave it. */
@@ -342,8 +344,13 @@ final class Edits {
         int capacity = locks.entries.capacity(object, in.u8());
         long value = mutator.storable(in.i64());
         if (value != Refs.NULL && ObjectLayout.refs(header) >= capacity) return false;
+        boolean inserts = value != Refs.NULL && entry < 0;
+        if (isOnlyEdit(in)) {
+            editKeyAlone(in.array(), at, length, value, inserts, entry >= 0);
+            return true;
+        }
         if (wantedLocks != null && !isExclusive) {
-            keyEdits.add(new KeyEdit(in.array(), at, length, value, value != Refs.NULL && entry < 0));
+            keyEdits.add(new KeyEdit(in.array(), at, length, value, inserts));
             keysLocked++;
         }
         if (value != Refs.NULL && entry >= 0) {
@@ -356,6 +363,29 @@ final class Edits {
             staged.endRewrite();
         }
         return true;
+    }
+
+    /** Whether the edit of a key that has just been read is all that the request does to its table. Nearly all are. */
+    private boolean isOnlyEdit(Reader in) {
+        if (isExclusive || needsLock || effects.count() > firstEffect || !keyEdits.isEmpty() || !staged.isEmpty())
+            return false;
+        if (!in.hasMore() || in.array()[in.position()] == Op.PUTS.code()) return true;
+        // Every edit but that of a root begins with its target.
+        return in.remaining() > Long.BYTES
+                && in.array()[in.position()] != Op.SET_ROOT.code()
+                && Bytes.i64(in.array(), in.position() + 1) != object;
+    }
+
+    /** It comes to the same as if the table had been staged, which takes only the table's next size to work out. */
+    private void editKeyAlone(byte[] request, int at, int length, long value, boolean inserts, boolean hasKey) {
+        if (inserts || (hasKey && value == Refs.NULL)) {
+            int before = heap.imageBytes(slot);
+            int size = before + (inserts ? 1 : -1) * TableLayout.entryBytes(length);
+            mutator.charge(Math.max(size, before));
+            growthBytes += wantedLocks == null ? heap.growth(slot, size) : growthByKey(size);
+        }
+        keepKey(request, at, length, value, inserts);
+        if (wantedLocks != null) keysLocked++;
     }
 
     private void send(Reader in) {
