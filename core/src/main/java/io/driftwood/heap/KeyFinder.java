@@ -35,7 +35,8 @@ public final class KeyFinder {
     public int find(int slot, byte[] key, int at, int length) {
         long address = heap.address(slot);
         long header = Memory.getLong(address);
-        if (!TableLayout.isTable(header)) throw new HeapAccessException("a search of slot " + slot + ", which is no table");
+        if (!TableLayout.isTable(header))
+            throw new HeapAccessException("a search of slot " + slot + ", which is no table");
         begin(address, header, key, at, length);
         int entries = ObjectLayout.refs(header);
         // Each step of a search would otherwise wait for memory twice, and an edit wants the whole table next.

@@ -97,7 +97,11 @@ final class PrepareCost implements ShardObserver {
 
     /** As an index's: a value that many share, and then the order's own key. */
     private static byte[] key(int number) {
-        return ByteBuffer.allocate(22).put((byte) 0).putLong(number / 200).putLong(number).array();
+        return ByteBuffer.allocate(22)
+                .put((byte) 0)
+                .putLong(number / 200)
+                .putLong(number)
+                .array();
     }
 
     private void turn(int turn) {
@@ -105,12 +109,13 @@ final class PrepareCost implements ShardObserver {
                 .mapToObj(_ -> random.ints(isIndexed ? 3 : 0, 0, hasKey.length).toArray())
                 .toList();
         List<byte[]> requests = new ArrayList<>();
-        for (int i = 0; i < PER_TURN; i++) requests.add(prepare(1L + turn * PER_TURN + i, keys.get(i)));
+        for (int i = 0; i < PER_TURN; i++) requests.add(prepare(1 + (long) turn * PER_TURN + i, keys.get(i)));
         rig.submit(MessageType.WRITE, requests);
         if (turn >= TURNS_UNDECIDED) {
-            long first = 1L + (turn - TURNS_UNDECIDED) * PER_TURN;
+            long first = 1 + (long) (turn - TURNS_UNDECIDED) * PER_TURN;
             Writer decisions = CommitRequests.decision(DeliveryKind.COMMIT, first);
-            for (int i = 1; i < PER_TURN; i++) new TransactionId(1, first + i).write(decisions.code(DeliveryKind.COMMIT));
+            for (int i = 1; i < PER_TURN; i++)
+                new TransactionId(1, first + i).write(decisions.code(DeliveryKind.COMMIT));
             rig.fromOtherShard(MessageType.DELIVER, decisions);
         }
         rig.settle();

@@ -104,7 +104,8 @@ public final class TableLayout {
     private static void copyEnds(byte[] table, int from, int to, int shift, Writer out) {
         int distance = out.reserve(to - from) - from;
         byte[] copy = out.array();
-        for (int at = from; at < to; at += Integer.BYTES) Bytes.putI32(copy, at + distance, Bytes.i32(table, at) + shift);
+        for (int at = from; at < to; at += Integer.BYTES)
+            Bytes.putI32(copy, at + distance, Bytes.i32(table, at) + shift);
     }
 
     private static int end(byte[] table, long header, int blob) {

@@ -18,7 +18,8 @@ final class Escrow extends RowTable.Row<Escrow> {
     private long falls;
     private long rises;
 
-    // Heaps of how far the lowest may fall, and of the complement of how far the highest may rise, before a pending add's bounds could be broken.
+    // Heaps of how far the lowest may fall, and of the complement of how far the highest may rise, before a pending
+    // add's bounds could be broken.
     private int floors;
     private int ceilings;
 
