@@ -26,6 +26,10 @@ public class ClusterOptions {
 
     public static final String SALVAGED_NAME_FILE = "salvaged-as";
     public static final String CREDENTIALS_DIRECTORY = "credentials";
+    public static final String VIEWS_DIRECTORY = "views";
+
+    /** In that. */
+    public static final String VIEWS_ADDRESS_FILE = "address";
 
     private static final Duration PATIENCE = Duration.ofSeconds(10);
 
@@ -146,6 +150,23 @@ public class ClusterOptions {
 
     public Options options() {
         return options(seeds(), credentials());
+    }
+
+    /**
+     * The way to the cluster's view server, or null if none is known.
+     *
+     * @param address as a flag gives it, or null
+     */
+    public @Nullable Options viewServer(@Nullable String address) {
+        String named = address != null ? address : fromEnvironment("DRIFTWOOD_VIEWS");
+        if (named != null) {
+            SeedList server = parse(address != null ? "--views" : "DRIFTWOOD_VIEWS", () -> named);
+            String name = server.cluster().isEmpty() && givenSeeds() != null ? seeds().cluster() : server.cluster();
+            return options(new SeedList(name, server.addresses()), credentials());
+        }
+        Path local = directory().resolve(VIEWS_DIRECTORY).resolve(VIEWS_ADDRESS_FILE);
+        if (givenSeeds() != null || !Files.exists(local)) return null;
+        return options(parse(local.toString(), () -> TextFiles.read(local).strip()), credentials());
     }
 
     /** Joins as a program, with a lease so short that a command which is killed holds nothing up for long. */

@@ -6,18 +6,11 @@ import io.driftwood.admin.Units;
 import io.driftwood.backup.BackupException;
 import io.driftwood.backup.BackupRun;
 import io.driftwood.backup.Manifest;
-import io.driftwood.client.Operator;
+import io.driftwood.embedded.BackupClient;
 import io.driftwood.server.BackupFiles;
-import io.driftwood.server.CallersLoop;
-import io.driftwood.wire.AdminCommand;
-import io.driftwood.wire.Limit;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -32,58 +25,35 @@ final class BackupCommand implements Runnable {
     @Option(names = "--to", required = true, paramLabel = "DIR", description = "Empty, or not there.")
     private Path to = Path.of("");
 
-    private final CallersLoop loop = new CallersLoop();
-    private final List<Operator> operators = new ArrayList<>();
-
     @Override
     public void run() {
         long beganNs = System.nanoTime();
-        try {
-            connect();
+        try (var client = new BackupClient(cluster.options())) {
+            client.connect();
             var files = new BackupFiles(to);
             files.create();
-            CompletableFuture<Manifest> backup = BackupRun.start(loop, this::ask, new Progress(files));
-            while (!backup.isDone()) loop.turn();
-            if (backup.isCompletedExceptionally()) {
+            Manifest manifest;
+            try {
+                manifest = client.backUp(new Progress(files));
+            } catch (RuntimeException failure) {
                 files.giveUp();
-                Throwable failure = backup.exceptionNow();
                 throw new CommandException(
                         "there is no backup: " + (failure instanceof BackupException ? failure.getMessage() : failure));
             }
-            Manifest manifest = backup.resultNow();
             files.finish(manifest);
             System.out.println("Backed up '" + manifest.cluster() + "' to " + to + ": "
                     + manifest.shards().size() + " shards, " + Units.bytes(manifest.bytes()) + ", in "
                     + Units.time((System.nanoTime() - beganNs) / 1_000_000) + ".");
         } catch (IOException e) {
             throw new CommandException("there is no backup: " + e);
-        } finally {
-            operators.forEach(Operator::close);
         }
-    }
-
-    /** Every shard is asked at once, which may be more than one connection allows. */
-    private void connect() {
-        operators.add(Operator.connect(cluster.options()));
-        var _ = operators.getFirst().ask(AdminCommand.BACKUP); // A wrong credential is not worth a second attempt.
-        int shards = operators.getFirst().status().shards().size();
-        while (operators.size() * Limit.OPEN_COMMANDS.max() < 3 * shards)
-            operators.add(Operator.connect(cluster.options()));
-    }
-
-    private CompletableFuture<byte[]> ask(@Nullable String address, AdminCommand command, String words) {
-        CompletableFuture<byte[]> answer = address == null
-                ? operators.getFirst().askAsync(command, words)
-                : operators
-                        .get(Math.floorMod(address.hashCode(), operators.size()))
-                        .askNodeAsync(address, command, words);
-        return answer.whenCompleteAsync((_, _) -> {}, loop);
     }
 
     private static final class Progress implements BackupRun.Destination {
         private final BackupFiles files;
         private long expectedBytes;
         private long copiedBytes;
+        private String lastReason = "";
         private long reportedNs = System.nanoTime();
 
         Progress(BackupFiles files) {
@@ -94,8 +64,9 @@ final class BackupCommand implements Runnable {
         public void begin(long bytes) {
             expectedBytes = bytes;
             copiedBytes = 0;
-            System.err.println(
-                    "The heap holds " + Units.bytes(bytes) + ". A follower of each shard is writing out its state.");
+            if (lastReason.isEmpty())
+                System.err.println("The heap holds " + Units.bytes(bytes)
+                        + ". A follower of each shard is writing out its state.");
             try {
                 files.clear();
             } catch (IOException e) {
@@ -118,7 +89,8 @@ final class BackupCommand implements Runnable {
 
         @Override
         public void retrying(String why) {
-            System.err.println("Beginning again: " + why + ".");
+            if (!why.equals(lastReason)) System.err.println("Beginning again: " + why + ".");
+            lastReason = why;
         }
     }
 }

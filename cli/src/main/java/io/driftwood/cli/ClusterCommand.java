@@ -5,6 +5,7 @@ import io.driftwood.admin.StatusText;
 import io.driftwood.admin.Units;
 import io.driftwood.admin.local.ClusterPlan;
 import io.driftwood.admin.local.LocalCluster;
+import io.driftwood.admin.local.LocalViewServer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,6 +47,11 @@ final class ClusterCommand {
         @Option(names = "--tls", description = "Makes credentials, and requires them from now on.")
         private boolean tls;
 
+        // Gains: views (journal/view-server.md). Off, because each view costs every shard a checkpoint. Turn it on to
+        // try reports, changes or an undo.
+        @Option(names = "--views", description = "Starts a view server too, from now on, at the next two ports.")
+        private boolean views;
+
         @Option(names = "--delay", paramLabel = "MS", description = "Delays all traffic by so long, each way.")
         private double delayMs;
 
@@ -65,6 +71,12 @@ final class ClusterCommand {
             System.out.print(StatusText.summary(cluster.status()));
             System.out.println("Started in " + Units.time((System.nanoTime() - beganNs) / 1_000_000) + ".");
             System.out.println("Seeds:        " + cluster.namedSeeds());
+            var viewServer = new LocalViewServer(directory);
+            if (views || viewServer.exists()) {
+                viewServer.stop();
+                System.out.println(
+                        "Views:        " + viewServer.start(plan.basePort() + 2 * cluster.size(), "--gap=1s"));
+            }
             if (cluster.programCredentials() != null)
                 System.out.println("Credentials:  " + cluster.programCredentials());
             System.out.println("Metrics:      http://" + cluster.httpAddress(1) + "/metrics, and so on");
@@ -79,6 +91,7 @@ final class ClusterCommand {
 
         @Override
         public void run() {
+            if (new LocalViewServer(directory).stop()) System.out.println("Stopped the view server.");
             int stopped = LocalCluster.stopAll(directory);
             System.out.println(
                     stopped == 0 ? "No node was running in " + directory + "." : "Stopped " + stopped + " nodes.");

@@ -70,6 +70,7 @@ import picocli.CommandLine.Option;
             BackupCommand.class,
             RestoreCommand.class,
             ExportCommand.class,
+            ViewsCommand.class,
             ConvertCommand.class,
             SimulateCommand.class,
             TortureCommand.class,

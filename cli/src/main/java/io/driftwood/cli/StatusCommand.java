@@ -5,8 +5,11 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import io.driftwood.admin.ClusterOptions;
 import io.driftwood.admin.StatusText;
+import io.driftwood.admin.ViewsText;
 import io.driftwood.client.DriftwoodException;
+import io.driftwood.client.HeapViews;
 import io.driftwood.client.Operator;
+import io.driftwood.client.Options;
 import io.driftwood.transport.SeedList;
 import io.driftwood.wire.ClusterStatus;
 import java.time.Duration;
@@ -25,6 +28,9 @@ final class StatusCommand implements Callable<Integer> {
     @Mixin
     private ClusterOptions.WithName cluster = new ClusterOptions.WithName();
 
+    @Mixin
+    private ViewsCommand.ServerOption viewServer = new ViewsCommand.ServerOption();
+
     @Option(names = "--json", description = "Prints everything, as JSON.")
     private boolean json;
 
@@ -37,10 +43,23 @@ final class StatusCommand implements Callable<Integer> {
             ClusterStatus status = operator.status();
             if (json) System.out.print(json(status));
             else System.out.print(howToConnect(operator.cluster(), status) + "\n" + StatusText.of(status));
+            if (!json) showViews();
             warnIfOutOfReach(operator.cluster(), status);
             boolean well =
                     status.ready() && status.settled() && status.problems().isEmpty();
             return check && !well ? EXIT_PROBLEMS : 0;
+        }
+    }
+
+    /** The cluster does not depend on them, so they count for nothing in the exit code. */
+    private void showViews() {
+        Options server = cluster.viewServer(viewServer.address);
+        if (server == null) return;
+        try {
+            System.out.print(
+                    "\n" + ViewsText.of(HeapViews.at(server.deadline(PROBE)).statusForOperator()));
+        } catch (DriftwoodException e) {
+            System.out.println("\nNo views: " + e.getMessage() + ".");
         }
     }
 

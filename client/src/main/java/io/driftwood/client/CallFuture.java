@@ -254,6 +254,7 @@ class CallFuture<T extends @Nullable Object> extends CompletableFuture<T> implem
             case LOOP_FAILED ->
                 failure.mayHaveRun() ? new DriftwoodException(why, true) : new ExpiredException(why, false);
             case CLOSED -> new ClosedException(why, failure.mayHaveRun());
+            case VIEW_ENDED -> new ViewEndedException(why);
             case BROKEN -> new DriftwoodException(why, failure.mayHaveRun());
         };
     }

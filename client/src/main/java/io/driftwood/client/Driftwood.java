@@ -240,6 +240,11 @@ public final class Driftwood implements AutoCloseable {
         return ancestry.hasLoss() ? ancestry.isFromBeforeALoss(object.id()) : ancestry.era() > 0;
     }
 
+    /** The same for whether this is a view or an open backup, in which nothing can be written. */
+    public boolean isSnapshot() {
+        return engine().readsSnapshot;
+    }
+
     /** The same for whether this thread may make blocking calls. */
     public boolean mayBlock() {
         return !engine().isOnAnyLoop();

@@ -275,6 +275,13 @@ public final class Options {
         return changed;
     }
 
+    /** For the client of a view, whose server has told the id of its cluster. */
+    Options forSnapshotOf(long id) {
+        Options changed = copy();
+        changed.joinedCluster = id;
+        return changed;
+    }
+
     private Options copy() {
         return copy(seeds);
     }

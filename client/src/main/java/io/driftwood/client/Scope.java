@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * for a write, an {@link OutcomeUnknownException}. Since the wait is bounded, only {@link #receive} and {@link #lease} heed interrupts.
  */
 public final class Scope implements AutoCloseable {
-    private final HandleOwner owner;
+    final HandleOwner owner;
     private final Engine engine;
     private final AsyncScope async;
 

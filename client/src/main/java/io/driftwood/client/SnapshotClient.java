@@ -33,7 +33,11 @@ public final class SnapshotClient {
 
     /** On the loop. Every call that is under way, and every later one, fails with a {@link DriftwoodException} that says this. */
     public void fail(String reason) {
-        var why = new CallFailure(CallFailure.Kind.BROKEN, reason);
+        fail(new CallFailure(CallFailure.Kind.BROKEN, reason));
+    }
+
+    void fail(CallFailure why) {
+        if (engine.hasExpired()) return;
         engine.expired(why);
         var unused = engine.abort(why);
     }

@@ -93,6 +93,7 @@ final class BackupAttempt {
                 // This releases nothing. It opens the connections, so that no leader waits for another to be dialled.
                 .thenCompose(_ -> forEach(part -> ask(part.leader, new BackupStep(part.shard, Kind.RELEASE, 0))))
                 .thenCompose(_ -> forEach(this::cut))
+                .thenRun(destination::cut)
                 .thenCompose(_ -> forEach(this::release))
                 .thenCompose(_ -> ask(null, AdminCommand.BACKUP, ""))
                 .thenAccept(this::checkSameShards)

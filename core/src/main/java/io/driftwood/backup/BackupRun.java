@@ -10,12 +10,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
-/** Takes a backup, in as many attempts as it needs and may have. Everything runs on one loop. */
+/** Takes backups, one at a time, each in as many attempts as it needs and may have. Everything runs on one loop. */
 public final class BackupRun {
     private static final int MAX_ATTEMPTS = 8;
     private static final long FIRST_HOLD_MS = 20;
     private static final long MAX_HOLD_MS = 320;
     private static final long PAUSE_NS = 500_000_000;
+
+    /** For so long an attempt that meets another backup does not count. A view server may be taking one at any time. */
+    private static final long MAX_QUEUED_NS = 30 * 60_000_000_000L;
 
     /** The way to the cluster. */
     public interface Nodes {
@@ -32,6 +35,9 @@ public final class BackupRun {
         /** Forgets all that it has been given. What follows comes to about so many bytes. */
         void begin(long expectedBytes);
 
+        /** This is the instant, unless the attempt fails: every leader stands still. It must return at once. */
+        default void cut() {}
+
         void append(int shard, byte[] bytes);
 
         /** An attempt has failed, and another follows. */
@@ -40,36 +46,45 @@ public final class BackupRun {
 
     private final Loop loop;
     private final Nodes nodes;
-    private final Destination destination;
     private final Map<String, Integer> failedCopies = new HashMap<>();
+
+    /** It lasts from one backup to the next, since each attempt costs every shard a checkpoint. */
     private long holdMs = FIRST_HOLD_MS;
 
-    private BackupRun(Loop loop, Nodes nodes, Destination destination) {
+    private long beganNs;
+
+    public BackupRun(Loop loop, Nodes nodes) {
         this.loop = loop;
         this.nodes = nodes;
-        this.destination = destination;
     }
 
     /** It fails with a {@link BackupException}, or with what the destination has thrown. */
-    public static CompletableFuture<Manifest> start(Loop loop, Nodes nodes, Destination destination) {
-        return new BackupRun(loop, nodes, destination).attempt(MAX_ATTEMPTS);
+    public CompletableFuture<Manifest> take(Destination destination) {
+        failedCopies.clear();
+        beganNs = loop.nanoTime();
+        return attempt(destination, MAX_ATTEMPTS);
     }
 
-    private CompletableFuture<Manifest> attempt(int left) {
+    private CompletableFuture<Manifest> attempt(Destination destination, int left) {
         var attempt = new BackupAttempt(loop, nodes, destination, holdMs, failedCopies);
         return attempt.run()
                 .thenCompose(manifest -> attempt.end().thenApply(_ -> manifest))
                 .exceptionallyCompose(
-                        failure -> attempt.end().thenCompose(_ -> retry(attempt, causeOf(failure), left - 1)));
+                        failure -> attempt.end().thenCompose(_ -> retry(attempt, destination, causeOf(failure), left)));
     }
 
-    private CompletableFuture<Manifest> retry(BackupAttempt failed, Throwable cause, int left) {
-        if (left == 0 || !(cause instanceof BackupException)) return failedFuture(cause);
+    private CompletableFuture<Manifest> retry(BackupAttempt failed, Destination destination, Throwable cause, int had) {
+        if (!(cause instanceof BackupException)) return failedFuture(cause);
+        String why = String.valueOf(cause.getMessage());
+        boolean isQueued = why.endsWith(BackupSource.BUSY) && loop.nanoTime() - beganNs < MAX_QUEUED_NS;
+        int left = isQueued ? had : had - 1;
+        if (left == 0) return failedFuture(cause);
         if (failed.wasTooSlow()) holdMs = Math.min(MAX_HOLD_MS, 2 * holdMs);
-        destination.retrying(String.valueOf(cause.getMessage()));
+        destination.retrying(why);
         var paused = new CompletableFuture<Boolean>();
-        loop.schedule(PAUSE_NS, () -> paused.complete(true));
-        return paused.thenCompose(_ -> attempt(left));
+        // Two that each got some of the members would otherwise meet again.
+        loop.schedule(PAUSE_NS + (isQueued ? loop.random().nextLong(PAUSE_NS) : 0), () -> paused.complete(true));
+        return paused.thenCompose(_ -> attempt(destination, left));
     }
 
     static Throwable causeOf(Throwable failure) {

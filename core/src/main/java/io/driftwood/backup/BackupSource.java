@@ -18,6 +18,8 @@ import java.util.Map;
 
 /** A node's side of a backup, for the members on one of its loops. */
 public final class BackupSource {
+    static final String BUSY = "another backup is under way, or was until a moment ago";
+
     /** A command that has been killed must not keep a file, or the next backup waiting, for long. */
     private static final long LAPSE_NS = 15_000_000_000L;
 
@@ -85,7 +87,7 @@ public final class BackupSource {
         Reading before = byShard.get(step.shard());
         if (before != null) {
             if (before.token == step.token()) request.answerText("");
-            else request.refuse("another backup is under way, or was until a moment ago");
+            else request.refuse(BUSY);
             return;
         }
         CutCopy copy = replication.expectCut(step.shard());

@@ -14,6 +14,7 @@ final class FailStopLoop implements Loop {
     private final Loop loop;
     private final Consumer<RuntimeException> onFailure;
     private @Nullable RuntimeException failure;
+    private boolean isStopped;
 
     FailStopLoop(Loop loop, Consumer<RuntimeException> onFailure) {
         this.loop = loop;
@@ -22,7 +23,7 @@ final class FailStopLoop implements Loop {
 
     /** Runs the task now, unless one has failed. */
     void run(Runnable task) {
-        if (failure != null) return;
+        if (failure != null || isStopped) return;
         try {
             task.run();
         } catch (MalformedException e) {
@@ -31,6 +32,11 @@ final class FailStopLoop implements Loop {
             failure = e;
             onFailure.accept(e);
         }
+    }
+
+    /** The timers that are left do nothing. */
+    void stop() {
+        isStopped = true;
     }
 
     void throwIfFailed() {

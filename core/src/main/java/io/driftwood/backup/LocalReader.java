@@ -9,6 +9,9 @@ import java.util.function.Function;
 
 /** Drives a backup and one program that reads it, on one loop. They have links only to each other, so the loop has nothing to tell them. */
 public final class LocalReader implements Actor {
+    /** For the backup's map and the program's seed. Nothing listens there. */
+    public static final String ADDRESS = "backup:1";
+
     private final BackupHeap backup;
     private final Actor program;
 

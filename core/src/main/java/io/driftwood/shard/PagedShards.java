@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * The shards of one cut (K1), which serve reads from their checkpoints' files, and show what a restore of those would.
  *
  * <ol>
- *   <li><b>Add</b> each shard. One pass checks its file, and notes where its objects are (V3). Only its head is loaded.
+ *   <li><b>Add</b> each shard, once one pass has checked its file and noted where its objects are (V3). Only its head is loaded.
  *   <li><b>Settle</b> what was under way at the cut, once, by calling each shard directly (V1, V2). The objects that this touches stay in memory.
  *   <li>The shards then lead. They refuse writes and never collect (V4), so every other object can be <b>evicted</b> and read again.
  * </ol>
@@ -39,39 +39,44 @@ public final class PagedShards {
         this.protocol = protocol;
     }
 
-    /**
-     * @param shard an empty one that has no other member. It is closed with the rest, even if this throws
-     * @param chunks appends the next chunk of the file, where each follows its length, and says whether there are more. It throws
-     *     before it gives the last if the file is damaged
-     */
-    public void add(Shard shard, Predicate<Writer> chunks, ReadOnlyFile file) {
-        ShardState state = shard.state();
-        shards.put(state.heap.shard(), shard);
-        var index = new HeapIndex();
-        // A shard trusts what it loads, so it is given nothing until the whole file is known to be sound.
-        for (byte[] chunk : scan(chunks, index, file)) shard.restore(Reader.of(chunk));
-        pagers.add(new HeapPager(state.heap, index, file));
-        if (state.protocol < protocol) state.switchTo(protocol);
-        state.founding.drop(state);
-    }
+    /** A shard's file that has been found sound. Any thread may make one, and it can be added once. */
+    public static final class IndexedFile {
+        private final ReadOnlyFile file;
+        private final HeapIndex index = new HeapIndex();
 
-    /** Returns the chunks that have no objects. */
-    private static List<byte[]> scan(Predicate<Writer> chunks, HeapIndex index, ReadOnlyFile file) {
-        List<byte[]> others = new ArrayList<>();
-        Writer chunk = new Writer();
-        Reader in = new Reader();
-        long offset = 0;
-        for (boolean hasMore = true; hasMore; offset += chunk.length()) {
-            hasMore = chunks.test(chunk.truncate(0));
-            offset += Integer.BYTES;
-            try {
-                if (ShardCheckpoint.hasSlots(in.wrap(chunk.array(), 0, chunk.length()))) index.add(in, offset);
-                else others.add(chunk.toArray());
-            } catch (MalformedException e) {
-                throw file.damaged();
+        /** The chunks that have no objects. */
+        private final List<byte[]> head = new ArrayList<>();
+
+        /**
+         * @param chunks appends the next chunk of the file, where each follows its length, and says whether there are more. It throws
+         *     before it gives the last if the file is damaged
+         */
+        public IndexedFile(Predicate<Writer> chunks, ReadOnlyFile file) {
+            this.file = file;
+            Writer chunk = new Writer();
+            Reader in = new Reader();
+            long offset = 0;
+            for (boolean hasMore = true; hasMore; offset += chunk.length()) {
+                hasMore = chunks.test(chunk.truncate(0));
+                offset += Integer.BYTES;
+                try {
+                    if (ShardCheckpoint.hasSlots(in.wrap(chunk.array(), 0, chunk.length()))) index.add(in, offset);
+                    else head.add(chunk.toArray());
+                } catch (MalformedException e) {
+                    throw file.damaged();
+                }
             }
         }
-        return others;
+    }
+
+    /** @param shard an empty one that has no other member. It is closed with the rest, even if this throws */
+    public void add(Shard shard, IndexedFile indexed) {
+        ShardState state = shard.state();
+        shards.put(state.heap.shard(), shard);
+        for (byte[] chunk : indexed.head) shard.restore(Reader.of(chunk));
+        pagers.add(new HeapPager(state.heap, indexed.index, indexed.file));
+        if (state.protocol < protocol) state.switchTo(protocol);
+        state.founding.drop(state);
     }
 
     /** Call it once, when all have been added. */

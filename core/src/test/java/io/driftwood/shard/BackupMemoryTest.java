@@ -38,9 +38,9 @@ class BackupMemoryTest implements ReadOnlyFile {
             var manifest = new Manifest(
                     "any", rig.context.routes().map(), List.of(new Manifest.ShardFile(Rig.SHARD, file.length(), 0)));
             var backup = new BackupHeap(
-                    manifest, BackupHeap.usualCacheBytes(manifest), rig.context.loop(), Assertions::fail);
+                    manifest, "any:1", BackupHeap.usualCacheBytes(manifest), rig.context.loop(), Assertions::fail);
             Reader in = new Reader().wrap(file.array(), 0, file.length());
-            backup.add(Rig.SHARD, out -> copyChunk(in, out), this);
+            backup.add(Rig.SHARD, new PagedShards.IndexedFile(out -> copyChunk(in, out), this));
             backup.settle();
 
             var memory = new LongSummaryStatistics();

@@ -3,6 +3,7 @@ package io.driftwood.embedded;
 import io.driftwood.client.ClosedException;
 import io.driftwood.client.Driftwood;
 import io.driftwood.client.Founding;
+import io.driftwood.client.HeapViews;
 import io.driftwood.client.Operator;
 import io.driftwood.client.Options;
 import io.driftwood.client.RefusedException;
@@ -27,6 +28,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A cluster of production nodes in this JVM, on loopback, with its data in a temporary directory that goes when it closes.
@@ -54,6 +56,7 @@ public final class EmbeddedCluster implements AutoCloseable {
     private final List<Driftwood> clients = new CopyOnWriteArrayList<>();
     private final Thread onExit = new Thread(this::release);
     private final Operator operator;
+    private @Nullable EmbeddedViewServer viewServer;
 
     private EmbeddedCluster(int size, long memoryBytes) throws IOException {
         // Seeds take their ids from the order of their addresses.
@@ -123,6 +126,19 @@ public final class EmbeddedCluster implements AutoCloseable {
         Driftwood client = Driftwood.connect(options());
         clients.add(client);
         return client;
+    }
+
+    /** Its views. The first call starts their server. */
+    public HeapViews views() {
+        return HeapViews.at(viewServer().address());
+    }
+
+    /** The first call starts it. */
+    public synchronized EmbeddedViewServer viewServer() {
+        if (viewServer != null) return viewServer;
+        viewServer = new EmbeddedViewServer(directory.resolve("views"), clusterName(), options());
+        viewServer.start();
+        return viewServer;
     }
 
     public List<EmbeddedNode> nodes() {
@@ -242,6 +258,7 @@ public final class EmbeddedCluster implements AutoCloseable {
     private synchronized void release() {
         if (!Files.exists(directory)) return;
         clients.forEach(Driftwood::close);
+        if (viewServer != null) viewServer.release();
         operator.close();
         nodes.forEach(EmbeddedNode::kill);
         ports.forEach(ReservedPort::release);

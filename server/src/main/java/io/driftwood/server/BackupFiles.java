@@ -10,6 +10,7 @@ import io.driftwood.server.disk.OwnerOnly;
 import io.driftwood.server.disk.Seal;
 import io.driftwood.server.disk.StagedDirectory;
 import io.driftwood.server.disk.TitledFile;
+import io.driftwood.shard.PagedShards.IndexedFile;
 import io.driftwood.storage.FileFormat;
 import io.driftwood.wire.Bytes;
 import io.driftwood.wire.VersionRange;
@@ -21,7 +22,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -143,8 +146,21 @@ public record BackupFiles(Path directory) {
         return new Chunks(pathOf(file), file);
     }
 
-    public OpenShardFile openForPaging(ShardFile file) throws IOException {
-        return new OpenShardFile(pathOf(file));
+    /**
+     * Reads every byte, and notes where the objects are. The result is in the manifest's order.
+     *
+     * @param opened is given each file that the caller must close, even if this throws
+     */
+    public List<IndexedFile> index(Manifest manifest, Consumer<OpenShardFile> opened) throws IOException {
+        List<IndexedFile> all = new ArrayList<>();
+        for (ShardFile file : manifest.shards()) {
+            try (Chunks chunks = open(file)) {
+                var paged = new OpenShardFile(pathOf(file));
+                opened.accept(paged);
+                all.add(new IndexedFile(chunks, paged));
+            }
+        }
+        return all;
     }
 
     static IllegalArgumentException damaged(Path path) {

@@ -26,13 +26,13 @@ import java.util.function.BiFunction;
  * connections as it may (M1), a new one takes the place of the oldest. The JDK's server turns the new one away, so there a few
  * idle connections would fail a node's health checks, and have it restarted.
  */
-final class PageServer implements AutoCloseable {
+public final class PageServer implements AutoCloseable {
     static final int MAX_CONNECTIONS = 64;
     private static final int MAX_REQUEST_BYTES = 16 << 10;
     private static final int IDLE_MS = 10_000;
     private static final long ACCEPT_RETRY_NS = 100_000_000;
 
-    record Page(int code, String text) {}
+    public record Page(int code, String text) {}
 
     private final ServerSocket listener = new ServerSocket();
     private final BiFunction<String, String, Page> pages;
@@ -42,7 +42,7 @@ final class PageServer implements AutoCloseable {
     private final ExecutorService threads;
 
     /** @param pages by their paths and queries */
-    PageServer(InetSocketAddress address, BiFunction<String, String, Page> pages) throws IOException {
+    public PageServer(InetSocketAddress address, BiFunction<String, String, Page> pages) throws IOException {
         this(address, pages, Thread.ofPlatform().name("driftwood-http").daemon().factory());
     }
 

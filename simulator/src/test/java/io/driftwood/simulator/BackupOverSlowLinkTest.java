@@ -76,7 +76,7 @@ class BackupOverSlowLinkTest implements BackupRun.Destination {
         BackupRun.Nodes nodes = (address, command, words) -> address == null
                 ? embedded.operator().askAsync(command, words)
                 : embedded.operator().askNodeAsync(address, command, words);
-        CompletableFuture<Manifest> backup = BackupRun.start(process, nodes, this);
+        CompletableFuture<Manifest> backup = new BackupRun(process, nodes).take(this);
         world.runUntil(() -> backup.isDone() || !retries.isEmpty(), 200 * SECOND);
         assertEquals(List.of(), retries);
         assertEquals(SHARDS, backup.resultNow().shards().size());

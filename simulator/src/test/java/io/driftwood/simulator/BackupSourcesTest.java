@@ -85,7 +85,7 @@ class BackupSourcesTest extends ThreeNodeCase implements BackupRun.Destination {
         BackupRun.Nodes nodes = (address, command, words) -> address == null
                 ? embedded.operator().askAsync(command, words).thenApply(fromCoordinator)
                 : embedded.operator().askNodeAsync(address, command, words);
-        Manifest manifest = await(BackupRun.start(process, nodes, this));
+        Manifest manifest = await(new BackupRun(process, nodes).take(this));
         assertEquals(cluster.openShards().length, manifest.shards().size());
         assertEquals(manifest.bytes(), copiedBytes);
         return manifest;

@@ -74,7 +74,8 @@ public record Commands(Path workingDirectory, Map<String, String> environment) {
                     .redirectErrorStream(true);
             builder.environment()
                     .keySet()
-                    .removeAll(List.of("DRIFTWOOD_CLUSTER", "DRIFTWOOD_SEEDS", "DRIFTWOOD_CREDENTIALS"));
+                    .removeAll(List.of(
+                            "DRIFTWOOD_CLUSTER", "DRIFTWOOD_SEEDS", "DRIFTWOOD_CREDENTIALS", "DRIFTWOOD_VIEWS"));
             builder.environment().putAll(environment);
             Process process = builder.start();
             var all = new StringBuilder();

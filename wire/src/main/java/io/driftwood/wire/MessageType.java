@@ -43,6 +43,9 @@ public enum MessageType implements Coded {
     ASK(20, Sender.ANYONE),
     ANSWER(21, Sender.NODE),
 
+    // A program and a view server. It has a second code, and its classes are in io.driftwood.wire.views.
+    VIEW(100, Sender.ANYONE),
+
     // Finding a leader
     GET_MAP(11, Sender.ANYONE),
     MAP(12, Sender.NODE),

@@ -129,6 +129,7 @@ record ClusterDirectory(Path path) {
         for (int number : numbers()) delete(path.resolve(NODE_PREFIX + number));
         for (String rest : List.of(
                 ClusterOptions.CREDENTIALS_DIRECTORY,
+                ClusterOptions.VIEWS_DIRECTORY,
                 ClusterOptions.NAME_FILE,
                 ClusterOptions.SALVAGED_NAME_FILE,
                 FOUNDING_FILE,

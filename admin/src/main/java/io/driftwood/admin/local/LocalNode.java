@@ -28,21 +28,25 @@ public final class LocalNode {
 
     /** The user's own options override the first of these, and are overridden by the second. */
     static List<String> command(List<String> defaultJvmOptions, List<String> moreJvmOptions) {
-        List<String> options = new ArrayList<>();
-        try (InputStream in = Objects.requireNonNull(LocalNode.class.getResourceAsStream("/node.options"))) {
-            new String(in.readAllBytes(), StandardCharsets.UTF_8)
-                    .lines()
-                    .filter(line -> line.startsWith("-"))
-                    .forEach(options::add);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        List<String> options = new ArrayList<>(optionsIn("/node.options"));
         options.addAll(defaultJvmOptions);
         String fromUser =
                 System.getenv().getOrDefault("DRIFTWOOD_JVM_OPTIONS", "").strip();
         if (!fromUser.isEmpty()) options.addAll(List.of(fromUser.split("\\s+", -1)));
         options.addAll(moreJvmOptions);
         return LocalProcess.java(options, "io.driftwood.cli.Main", "node");
+    }
+
+    /** Those of the JVM that a resource has, as the launcher would pass them. */
+    static List<String> optionsIn(String resource) {
+        try (InputStream in = Objects.requireNonNull(LocalNode.class.getResourceAsStream(resource))) {
+            return new String(in.readAllBytes(), StandardCharsets.UTF_8)
+                    .lines()
+                    .filter(line -> line.startsWith("-"))
+                    .toList();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     boolean isRunning() {

@@ -2,6 +2,7 @@ package io.driftwood.client.typed;
 
 import io.driftwood.client.Draft;
 import io.driftwood.client.Driftwood;
+import io.driftwood.client.HeapView;
 import io.driftwood.client.ImageBuilder;
 import io.driftwood.client.Message;
 import io.driftwood.client.ReadPath;
@@ -42,11 +43,13 @@ public final class Schema {
     private static final int[] NO_FIELDS = {};
 
     private final Driftwood heap;
+    private final Class<?>[] types;
     private final Redeclaring numbers;
     private final Snapshot.Decoder plainDecoder = decoderWith(Lists.NONE);
 
-    private Schema(Driftwood heap, Redeclaring numbers) {
+    private Schema(Driftwood heap, Class<?>[] types, Redeclaring numbers) {
         this.heap = heap;
+        this.types = types;
         this.numbers = numbers;
     }
 
@@ -75,11 +78,18 @@ public final class Schema {
             if (!names.add(name)) throw new DeclarationException("two classes are both called " + name);
         }
         return new Schema(
-                heap, new Redeclaring(heap, declared, () -> TypeRegistry.declare(heap, recoveries, declared, enums)));
+                heap,
+                types.clone(),
+                new Redeclaring(heap, declared, () -> TypeRegistry.declare(heap, recoveries, declared, enums)));
     }
 
     public Driftwood heap() {
         return heap;
+    }
+
+    /** The same types in a view, even if that is from before some of them, or of their components, were declared. */
+    public Schema asOf(HeapView view) {
+        return view.heap() == heap ? this : view.counterpartOf(this, () -> declare(view.heap(), types));
     }
 
     /** Opens a scope. */

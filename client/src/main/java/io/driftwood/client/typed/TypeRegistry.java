@@ -280,6 +280,8 @@ final class TypeRegistry {
                 if (wanted.equals(withGap)) return known;
                 if (wanted.size() > Limit.DECLARED_TYPES.max())
                     throw new DeclarationException(Limit.DECLARED_TYPES.exceededBy(wanted.size()));
+                // A view has no object of what it lacks, so it is read as if that had been declared.
+                if (heap.isSnapshot()) return wanted;
                 byte[][] lines = wanted.stream().map(Entry::toBytes).toArray(byte[][]::new);
                 Ref next = scope.allocate(
                         Place.onShard(heap.rootShard()), Draft.of(TYPE).bytes(lines));

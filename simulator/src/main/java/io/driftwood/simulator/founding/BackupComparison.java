@@ -11,10 +11,9 @@ import io.driftwood.client.AsyncScope;
 import io.driftwood.client.LostException;
 import io.driftwood.client.Options;
 import io.driftwood.client.Ref;
-import io.driftwood.client.SnapshotClient;
 import io.driftwood.client.View;
+import io.driftwood.client.ViewCall;
 import io.driftwood.platform.Link;
-import io.driftwood.platform.ReadOnlyFile;
 import io.driftwood.raft.StateMachine;
 import io.driftwood.shard.Shard;
 import io.driftwood.simulator.check.ShadowShards;
@@ -30,6 +29,8 @@ import io.driftwood.wire.ClusterMap.ShardEntry;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
+import io.driftwood.wire.views.ViewQuestion;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -45,37 +46,27 @@ import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * V1 to V4: opens a backup, and compares it with a cluster that has just been restored from it. It has no cache, so every object that
+ * V1 to V4, V9: opens a backup, both directly and as a view, and compares it with a cluster that has just been restored from it. It has no cache, so every object that
  * can be evicted is, between any two reads. It has a world of its own, so that it takes none of the run's time or luck.
  */
 final class BackupComparison {
     private static final String DIFFERS = "an open backup differs from its restore";
     private static final int MAX_READS = 200;
     private static final int CHUNK_BYTES = 1 << 10;
+    private static final int READS_PER_FAULT = 7;
+    private static final NetworkProfile UNRELIABLE = new NetworkProfile(MS, 20, 20, 20, new long[256]);
 
     private final World run;
     private final ShadowShards restored;
     private final World world = new World(null);
+    private final SeededRandom random = new SeededRandom(1);
+    private final SimulatedNetwork net = new SimulatedNetwork(world, random.split(), UNRELIABLE);
     private final SimulatedProcess process;
-
-    private record FileInMemory(byte[] bytes) implements ReadOnlyFile {
-        @Override
-        public void read(long offset, byte[] into, int length) {
-            System.arraycopy(bytes, (int) offset, into, 0, length);
-        }
-
-        @Override
-        public RuntimeException damaged() {
-            return new IllegalArgumentException("a file of the backup is damaged");
-        }
-    }
 
     BackupComparison(World run, ShadowShards restored) {
         this.run = run;
         this.restored = restored;
-        var random = new SeededRandom(1);
-        var net = new SimulatedNetwork(world, random.split(), NetworkProfile.fair(MS));
-        process = net.addHost("reader", Link.Role.PROGRAM).start(random);
+        process = net.addHost("reader", Link.Role.PROGRAM).start(random.split());
     }
 
     /** The storm's backups are all of a first cluster. A founded one has eras, lost references and forwarders that share a slot. */
@@ -101,17 +92,19 @@ final class BackupComparison {
     }
 
     void compare(Manifest manifest, Map<Integer, Writer> files) {
-        var backup = new BackupHeap(manifest, 0, process, failure -> world.fail("it fails", failure.toString()));
+        var backup = new BackupHeap(
+                manifest, LocalReader.ADDRESS, 0, process, failure -> world.fail("it fails", failure.toString()));
+        var server = new SimulatedViewServer(net.addHost("views", Link.Role.NODE), random.split(), manifest, files);
         try {
-            files.forEach(
-                    (shard, file) -> backup.add(shard, BackupTaker.chunksOf(file), new FileInMemory(file.toArray())));
+            files.forEach((shard, file) -> backup.add(shard, SimulatedViewServer.index(file)));
             backup.settle();
-            readAsAProgram(backup, manifest.map().rootShard());
+            readAsAProgram(server, manifest.map().rootShard());
             compareObjects(backup);
         } catch (RuntimeException e) {
             run.fail("an open backup can't be read", e + (world.violation() == null ? "" : ", " + world.violation()));
         } finally {
             backup.close();
+            server.close();
         }
     }
 
@@ -150,15 +143,18 @@ final class BackupComparison {
         return isForwarder(image) ? endOfWay(Bytes.i64(image, ObjectLayout.refOffset(0)), images) : ref;
     }
 
-    /** A lock or a blank that was left would keep one of these calls from ending. */
-    private void readAsAProgram(BackupHeap backup, int rootShard) {
-        var client = new CompletableFuture<SnapshotClient>();
-        var reader = new LocalReader(backup, process, network -> {
-            client.complete(new SnapshotClient(Options.seeds(BackupHeap.ADDRESS), process, network, process::wake));
-            return client.join().actor();
-        });
-        process.begin(reader, () -> {});
-        AsyncScope scope = await(client.join().connected()).scope().async();
+    /** A lock or a blank that was left would keep one of these calls from ending. The server fails in the middle of some. */
+    private void readAsAProgram(SimulatedViewServer server, int rootShard) {
+        var call = new ViewCall(
+                Options.seeds(server.address()).deadline(Duration.ofSeconds(50)),
+                ViewQuestion.Kind.TAKE,
+                0,
+                Duration.ofSeconds(50),
+                process,
+                process,
+                process::wake);
+        process.begin(call, () -> {});
+        AsyncScope scope = await(call.connected()).scope().async();
         Shard roots = Objects.requireNonNull(restored.shard(rootShard));
         ArrayDeque<Ref> unread = new ArrayDeque<>();
         for (String name : await(scope.listRoots("", MAX_READS))) {
@@ -169,6 +165,7 @@ final class BackupComparison {
         Set<Long> seen = new HashSet<>();
         while (!unread.isEmpty() && seen.size() < MAX_READS) {
             Ref ref = unread.remove();
+            if (random.nextInt(READS_PER_FAULT) == 0) world.after(random.spread(1, MS), server::fail);
             View view = seen.add(ref.id()) ? read(scope, ref) : null;
             for (int field = 0; view != null && field < view.refCount(); field++) {
                 Ref next = view.getRef(field);

@@ -81,7 +81,7 @@ final class BackupTaker implements BackupRun.Destination {
     }
 
     private void take() {
-        var _ = BackupRun.start(process, this::ask, this).whenComplete((manifest, failure) -> {
+        var _ = new BackupRun(process, this::ask).take(this).whenComplete((manifest, failure) -> {
             if (failure == null) keep(manifest);
             else if (failure.getCause() instanceof BackupException) world.count("backup: given up");
             else world.fail("a backup throws", String.valueOf(failure));

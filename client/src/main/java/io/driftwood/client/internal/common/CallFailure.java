@@ -31,6 +31,7 @@ public record CallFailure(
         /** As EXPIRED, but the cluster has yet to hear of it, so a write may still be on its way. */
         LOOP_FAILED,
         CLOSED,
+        VIEW_ENDED,
         /** A node's reply made no sense. */
         BROKEN
     }
