@@ -1,10 +1,12 @@
 package io.driftwood.client.typed;
 
+import java.lang.invoke.MethodType;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodHandle;
 import io.driftwood.client.Ref;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -17,25 +19,29 @@ import org.jspecify.annotations.Nullable;
  * first handle instead.
  */
 final class ReadRecords {
-    /** Of a record that is too small to matter if its handle outlives it. It is no accessor, since that may be the application's code. */
-    private static final ClassValue<Optional<Field>> FIRST_HANDLE = new ClassValue<>() {
-        @Override
-        protected Optional<Field> computeValue(Class<?> type) {
-            List<Field> others = Stream.of(type.getDeclaredFields())
-                    .filter(field -> !Modifier.isStatic(field.getModifiers())
-                            && !field.getType().isPrimitive())
-                    .toList();
-            boolean areHandles =
-                    others.stream().allMatch(field -> field.getType() == Handle.class || field.getType() == Ref.class);
-            return others.stream().findFirst().filter(first -> areHandles && first.trySetAccessible());
-        }
-    };
+    /**
+     * {@code Object -> Object}. Null unless the record is too small to matter if its handle outlives it. It is no accessor, since that may be
+     * the application's code.
+     */
+    private final @Nullable MethodHandle firstHandle;
 
     /** Several, so that threads seldom share one. Each is guarded by itself. */
     private final List<WeakRecords> stripes =
             Stream.generate(WeakRecords::new).limit(8).toList();
 
     private final WeakTable<AddedFields.Known> longerObjects = new WeakTable<>();
+
+    ReadRecords(Class<?> type) throws IllegalAccessException {
+        List<Field> others = Stream.of(type.getDeclaredFields())
+                .filter(field -> !Modifier.isStatic(field.getModifiers())
+                        && !field.getType().isPrimitive())
+                .toList();
+        boolean areHandles =
+                others.stream().allMatch(field -> field.getType() == Handle.class || field.getType() == Ref.class);
+        firstHandle = areHandles && !others.isEmpty() && others.get(0).trySetAccessible()
+                ? MethodHandles.lookup().unreflectGetter(others.get(0)).asType(MethodType.genericMethodType(1))
+                : null;
+    }
 
     /** Its object had more fields than this program gives one. If those were empty, a newer program has left them so. */
     void addLonger(Object record, AddedFields.Known fields) {
@@ -53,13 +59,11 @@ final class ReadRecords {
         if (handle == null || !handle.tieTo(record)) add(record);
     }
 
-    private static @Nullable Ref firstHandleOf(Object record) {
-        Field field = FIRST_HANDLE.get(record.getClass()).orElse(null);
+    private @Nullable Ref firstHandleOf(Object record) {
         try {
-            Object value = field == null ? null : field.get(record);
-            return value instanceof Handle<?> handle ? handle.ref() : (Ref) value;
-        } catch (IllegalAccessException e) {
-            throw new LinkageError("it was made accessible", e);
+            return firstHandle == null ? null : Slot.toRef(firstHandle.invokeExact(record));
+        } catch (Throwable e) {
+            throw RecordShape.unchecked(e);
         }
     }
 

@@ -38,7 +38,7 @@ final class RecordShape {
     final List<Integer> retiredPositions = new ArrayList<>();
     final MethodHandle constructor;
     final Origins origins = new Origins();
-    final ReadRecords read = new ReadRecords();
+    final ReadRecords read;
 
     private final Class<?> type;
     private final boolean mayReadRounded;
@@ -163,6 +163,7 @@ final class RecordShape {
         canonical.setAccessible(true);
         constructor = MethodHandles.lookup().unreflectConstructor(canonical).asFixedArity();
         this.type = type;
+        read = new ReadRecords(type);
         mayReadRounded = members.stream().anyMatch(Member::mayReadRounded);
         hasStructure =
                 members.stream().anyMatch(member -> member.type.structure().mayHaveMore());

@@ -1,5 +1,6 @@
 package io.driftwood.client.internal.common;
 
+import java.util.Arrays;
 import io.driftwood.wire.Invariants;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,11 +11,11 @@ import org.jspecify.annotations.Nullable;
  * A value for each of some shards, found without hashing or boxing, and listed in the order in which they were added.
  */
 public final class ByShard<T> {
-    private final List<@Nullable T> byShard = new ArrayList<>();
+    private @Nullable Object[] byShard = {};
     private final List<T> all = new ArrayList<>();
 
     public @Nullable T find(int shard) {
-        return shard < byShard.size() ? byShard.get(shard) : null;
+        return shard < byShard.length ? (T) byShard[shard] : null;
     }
 
     /** For a shard that is known to have one. */
@@ -25,8 +26,8 @@ public final class ByShard<T> {
     /** Returns the value. */
     public T add(int shard, T value) {
         Invariants.check(find(shard) == null, "a shard is added once");
-        while (byShard.size() <= shard) byShard.add(null);
-        byShard.set(shard, value);
+        if (shard >= byShard.length) byShard = Arrays.copyOf(byShard, 2 * shard + 1);
+        byShard[shard] = value;
         all.add(value);
         return value;
     }
