@@ -109,6 +109,19 @@ class RootReportTest {
         assertTrue(bytes < 4_000_000, "a report of 8 MB of references took " + bytes + " bytes before any answer");
     }
 
+    @Test
+    void aScanThatWaitsForAShardStillShowsWhatIsLetGoMeanwhile() {
+        Scope oldest = stage.heap.scope();
+        Ref dropped = stage.lend(oldest, id(3, 1));
+        holdAMillion();
+        ask(1, OutageBoundary.NONE, 1, 2, 3);
+        oldest.close();
+        stage.turn();
+        stage.none(MessageType.REPORTED);
+        assertTrue(acknowledgeMarks().contains(dropped.id()));
+        stage.one(MessageType.REPORTED);
+    }
+
     private void holdAMillion() {
         for (int page = 0; page < 5; page++) {
             long[] refs = LongStream.range(200_000L * page, 200_000L * (page + 1))

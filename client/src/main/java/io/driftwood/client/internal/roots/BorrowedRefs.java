@@ -35,7 +35,7 @@ final class BorrowedRefs implements SessionListener {
     private boolean everAnswered;
 
     /** Exports are counted from the first. Those from {@code listedFrom} on are in the list. */
-    private final LongList sent = new LongList();
+    private final LongList sent = new LongList(0);
 
     private long listedFrom;
     private long acknowledged;
@@ -57,7 +57,7 @@ final class BorrowedRefs implements SessionListener {
     /** "Up to this frame all is resolved, and this is what I hold", both as of one instant. */
     private static final class Statement {
         final long resolved;
-        final LongList held = new LongList();
+        final LongList held = new LongList(0);
         long digest;
         boolean isNews;
 

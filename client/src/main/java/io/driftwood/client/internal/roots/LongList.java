@@ -4,8 +4,12 @@ import java.util.Arrays;
 
 /** A growing list of longs. */
 final class LongList {
-    private long[] values = {};
+    private long[] values;
     private int size;
+
+    LongList(int capacity) {
+        values = new long[capacity];
+    }
 
     int size() {
         return size;
@@ -21,7 +25,8 @@ final class LongList {
         System.arraycopy(values, count, values, 0, size);
     }
 
+    /** It may be the list's own, so it is good only until the list changes. */
     long[] toArray() {
-        return Arrays.copyOf(values, size);
+        return size == values.length ? values : Arrays.copyOf(values, size);
     }
 }

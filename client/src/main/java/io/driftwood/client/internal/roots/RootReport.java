@@ -34,6 +34,7 @@ public final class RootReport implements RootTable.Scanner {
     private static final int LONE_BATCH_BURST = 10;
 
     final ProgramLoop loop;
+    final MarkBacklog backlog = new MarkBacklog();
     private final JointReport joint;
     private final RootTable table;
     private final ShardSessions sessions;
@@ -92,6 +93,7 @@ public final class RootReport implements RootTable.Scanner {
         present.clear();
         for (int shard : shards) present.set(shard & 0xFFFF);
         marked = new RefFilter(12);
+        backlog.clear();
         awaited = 1;
         for (ShardReport part : parts.all()) {
             part.clear();
@@ -168,6 +170,7 @@ public final class RootReport implements RootTable.Scanner {
 
     private void answer() {
         marked = null;
+        backlog.clear();
         joint.reported(loop, cycle, kept.id());
     }
 

@@ -36,6 +36,11 @@ final class RootTable {
 
         void finished();
 
+        /** While it is, the scan waits. That keeps no more than was held when it began. */
+        default boolean isBehind() {
+            return false;
+        }
+
         /** Another scan has taken its place. */
         default void abandoned() {}
     }
@@ -106,12 +111,12 @@ final class RootTable {
         index = 0;
     }
 
-    /** Does a slice of the scan, if there is one. True if more remains. */
+    /** Does a slice of the scan, if there is one. True if more can be done at once. */
     boolean step() {
         Scanner visitor = scanner;
         long left = Math.max(SLICE, WORK_PER_HOLDER * addedSinceSlice);
         addedSinceSlice = 0;
-        if (visitor == null) return false;
+        if (visitor == null || visitor.isBehind()) return false;
         for (RootHolder holder = cursor; holder != null; holder = cursor) {
             boolean wasHeld = !holder.released || holder.releasedIn == scan;
             for (; wasHeld && index < holder.size(); index++) {

@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
  * sent in batches, a few at a time, until acknowledged (G4).
  */
 final class ShardReport implements SessionListener {
-    private static final int BATCH = 2048;
     private static final int WINDOW = 2;
 
     private final ProgramLoop loop;
@@ -32,13 +31,21 @@ final class ShardReport implements SessionListener {
     private long lastToken;
 
     private static final class MarkBatch {
-        final LongList refs = new LongList();
+        final LongList refs;
         long token;
         long sentNs;
         int sendings;
 
         @Nullable
         Link sentTo;
+
+        MarkBatch(LongList refs) {
+            this.refs = refs;
+        }
+
+        boolean isFull() {
+            return refs.size() == MarkBacklog.BATCH;
+        }
     }
 
     ShardReport(ProgramLoop loop, MessageEncoder encoder, RootReport report, ShardSession session) {
@@ -50,12 +57,16 @@ final class ShardReport implements SessionListener {
     }
 
     void add(long ref) {
-        if (waiting.isEmpty() || waiting.getLast().refs.size() == BATCH) {
-            waiting.add(new MarkBatch());
+        if (waiting.isEmpty() || waiting.getLast().isFull()) {
+            waiting.add(new MarkBatch(report.backlog.emptyList(!waiting.isEmpty())));
             report.awaitOneMore();
             session.wake();
         }
-        waiting.getLast().refs.add(ref);
+        MarkBatch last = waiting.getLast();
+        last.refs.add(ref);
+        if (!last.isFull()) return;
+        report.backlog.filled();
+        session.wake();
     }
 
     @Override
@@ -75,9 +86,8 @@ final class ShardReport implements SessionListener {
 
     @Override
     public void flush(Link leader) {
-        if (waiting.isEmpty() || inFlight.size() == WINDOW) return;
-        boolean isRationed =
-                session.locator.arePacketsDear() && waiting.getFirst().refs.size() < BATCH;
+        if (!canSend()) return;
+        boolean isRationed = session.locator.arePacketsDear() && !waiting.getFirst().isFull();
         if (!isRationed || report.takeRation()) sendWaiting(leader);
     }
 
@@ -87,9 +97,15 @@ final class ShardReport implements SessionListener {
         if (!waiting.isEmpty() && session.hasUnansweredWrites()) sendWaiting(leader);
     }
 
+    private boolean canSend() {
+        if (waiting.isEmpty()) return false;
+        return inFlight.size() < WINDOW || (waiting.getFirst().isFull() && report.backlog.hasRoomInFlight());
+    }
+
     private void sendWaiting(Link leader) {
-        while (!waiting.isEmpty() && inFlight.size() < WINDOW) {
+        while (canSend()) {
             MarkBatch batch = waiting.remove();
+            if (batch.isFull()) report.backlog.sent();
             batch.token = ++lastToken;
             inFlight.add(batch);
             send(batch, leader);
@@ -128,7 +144,17 @@ final class ShardReport implements SessionListener {
 
     void acknowledged(Link from, MarkAckMessage ack) {
         // G7: an acknowledgement from another cycle says nothing about this one's mark roots.
-        if (ack.cycle() == report.cycle() && inFlight.removeIf(batch -> batch.token == ack.token())) report.oneFewer();
+        if (ack.cycle() == report.cycle()) end(ack.token());
         session.heard(from);
+    }
+
+    private void end(long token) {
+        for (int i = 0; i < inFlight.size(); i++) {
+            if (inFlight.get(i).token != token) continue;
+            MarkBatch batch = inFlight.remove(i);
+            if (batch.isFull()) report.backlog.acknowledged(batch.refs);
+            report.oneFewer();
+            return;
+        }
     }
 }
