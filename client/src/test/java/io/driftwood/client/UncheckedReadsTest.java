@@ -1,5 +1,6 @@
 package io.driftwood.client;
 
+import io.driftwood.wire.message.BarriersMessage;
 import static io.driftwood.client.Stage.failure;
 import static io.driftwood.client.Stage.frame;
 import static io.driftwood.client.Stage.id;
@@ -94,9 +95,37 @@ class UncheckedReadsTest {
 
     @Test
     void theTermIsCheckedOnceAfterEachReportBeforeAnyReferenceIsTaken() {
-        Writer roots = frame(MessageType.ROOTS, 0).i64(1);
+        askForReport(1);
+        expectOneTermCheck();
+    }
+
+    @Test
+    void theTermThatTheCoordinatorNamesNeedsNoCheckUntilTheNextReport() {
+        nameTerm(1, Stage.TERM);
+        askForReport(1);
+        commitWithNoTermCheck();
+        askForReport(2);
+        expectOneTermCheck();
+    }
+
+    @Test
+    void aLeaderOfAnEarlierTermThanThatIsChecked() {
+        nameTerm(1, Stage.TERM + 1);
+        askForReport(1);
+        expectOneTermCheck();
+    }
+
+    private void nameTerm(long cycle, long term) {
+        stage.deliver(1, new BarriersMessage(cycle, new int[] {1}, new long[] {term}).frame(new Writer(), 0));
+    }
+
+    private void askForReport(long cycle) {
+        Writer roots = frame(MessageType.ROOTS, 0).i64(cycle);
         OutageBoundary.NONE.write(roots);
         stage.deliver(1, roots.ints(new int[] {1, 2, 3}));
+    }
+
+    private void expectOneTermCheck() {
         var unused = afterReading(this::write);
         answerProvisionally(ok(image(id(2, 1))));
         stage.none(MessageType.WRITE);

@@ -135,7 +135,12 @@ public final class CycleState {
 
     /** The share of their bound that the remote SATB queue and the unsorted cuts have reached together. */
     public double remoteSatbFullness() {
-        return (double) queued() / (maxRemoteSatb + transitRoom);
+        return remoteSatbFullness(0);
+    }
+
+    /** The same, if so many more were to join them. */
+    public double remoteSatbFullness(int more) {
+        return (double) (queued() + more) / (maxRemoteSatb + transitRoom);
     }
 
     public Bitmap allocatedInCycle() {

@@ -26,7 +26,7 @@ final class Referrers {
 
     private final ShardState state;
 
-    /** What each program marked here in the latest cycle. Nowhere else does a shard learn what programs hold. */
+    /** What each program marked here in the latest cycle, which may be other shards' objects (G15). Nowhere else does a shard learn what programs hold. */
     private final Map<Integer, List<long[]>> reports = new TreeMap<>();
 
     /** The programs of whose reports only a part is kept. */
@@ -46,12 +46,9 @@ final class Referrers {
     }
 
     void reported(int program, long cycle, long[] refs) {
-        if (cycle > reportsCycle) {
-            reportsCycle = cycle;
-            reportedCount = 0;
-            reports.clear();
-            unlisted.clear();
-        }
+        // Only the latest cycle's reports are kept, so a false number would hide all others.
+        if (cycle > state.collector.cycle()) return;
+        forgetReportsBefore(cycle);
         if (cycle < reportsCycle) return;
         if (reportedCount + refs.length > MAX_REPORTED) {
             if (unlisted.size() < MAX_UNLISTED) unlisted.add(program);
@@ -59,6 +56,14 @@ final class Referrers {
         }
         reportedCount += LIST_WORDS + refs.length;
         reports.computeIfAbsent(program, _ -> new ArrayList<>()).add(refs);
+    }
+
+    private void forgetReportsBefore(long cycle) {
+        if (cycle <= reportsCycle) return;
+        reportsCycle = cycle;
+        reportedCount = 0;
+        reports.clear();
+        unlisted.clear();
     }
 
     /** Replaces any other search, unless that is the same question again. */
@@ -99,6 +104,8 @@ final class Referrers {
 
     /** Returns whether it did anything. */
     boolean slice() {
+        // G15: no program may have reported to this shard, though it holds objects here.
+        if (state.collector.hasAllReports()) forgetReportsBefore(state.collector.cycle());
         if (asker == null) return false;
         Heap heap = state.heap;
         for (int work = 0; work < SLICE_WORK; work++) {

@@ -1,5 +1,8 @@
 package io.driftwood.shard;
 
+import io.driftwood.wire.message.GatherDeclinedMessage;
+import io.driftwood.wire.message.GatherMessage;
+import io.driftwood.wire.message.BarriersMessage;
 import io.driftwood.gc.ExpiredPrograms;
 import io.driftwood.gc.local.ClientRootSet;
 import io.driftwood.gc.shard.LeaderCollector;
@@ -183,6 +186,7 @@ final class RequestHandler {
             case WRITE -> write(id, client, from, body);
             case ROOT_UPDATE -> updateRoots(id, from, RootUpdateMessage.read(body));
             case MARK -> mark(id, from, MarkMessage.read(body));
+            case GATHER -> gather(id, from, GatherMessage.read(body));
             case WATCH -> watches.receive(id, from, WatchMessage.read(body));
             default -> throw new MalformedException(type + " is not for a shard");
         }
@@ -495,12 +499,20 @@ final class RequestHandler {
 
     private void mark(long id, Link from, MarkMessage mark) {
         if (!log.admitsWaiter(Priority.SYSTEM)) return;
-        // Only the latest cycle's reports are kept, so a false number would hide all others.
-        if (mark.cycle() <= state.collector.cycle())
-            referrers.reported(SessionId.program(id), mark.cycle(), mark.refs());
+        referrers.reported(SessionId.program(id), mark.cycle(), mark.refs());
         var ack = new MarkAckMessage(mark.cycle(), mark.token());
         collector.receiveMarks(
                 mark.cycle(), mark.refs(), mark.refs().length, 0, () -> from.send(ack.frame(out, shard)));
+    }
+
+    private void gather(long id, Link from, GatherMessage marks) {
+        if (!log.admitsWaiter(Priority.SYSTEM)) return;
+        var ack = new MarkAckMessage(marks.cycle(), marks.token());
+        // U1: a member of the earlier release could not apply the record.
+        boolean isTaken = state.protocol >= BarriersMessage.SINCE_PROTOCOL
+                && collector.gatherer.take(marks, () -> from.send(ack.frame(out, shard)));
+        if (isTaken) referrers.reported(SessionId.program(id), marks.cycle(), marks.refs());
+        else from.send(new GatherDeclinedMessage(marks.cycle()).frame(out, shard));
     }
 
     private void updateRoots(long id, Link from, RootUpdateMessage update) {

@@ -143,7 +143,7 @@ final class ShardLeader {
 
     void fromProgram(MessageType type, long session, Link from, Reader body) {
         // G3: a frame that waits meets the fence when it is taken, and not before.
-        if (type == MessageType.MARK || type == MessageType.ROOT_UPDATE)
+        if (type == MessageType.MARK || type == MessageType.GATHER || type == MessageType.ROOT_UPDATE)
             inbox.add(body, frame -> handler.receive(type, session, from, frame));
         else handler.receive(type, session, from, body);
     }

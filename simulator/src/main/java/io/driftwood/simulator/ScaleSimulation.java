@@ -49,6 +49,8 @@ public final class ScaleSimulation {
             MessageType.CYCLE,
             MessageType.ROOTS,
             MessageType.REPORTED,
+            MessageType.BARRIERS,
+            MessageType.GATHER,
             MessageType.MARK,
             MessageType.MARK_ACK,
             MessageType.SHARD_MARK,

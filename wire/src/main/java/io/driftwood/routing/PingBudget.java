@@ -27,6 +27,7 @@ final class PingBudget {
                 || type == MessageType.TERM_CHECK.code()
                 || type == MessageType.ROOT_UPDATE.code()
                 || type == MessageType.MARK.code()
+                || type == MessageType.GATHER.code()
                 || type == MessageType.PASSED_READ.code()
                 || type == MessageType.CONVOY.code()
                 || type == MessageType.DEFERRED.code();

@@ -22,6 +22,8 @@ public enum MessageType implements Coded {
     ROOT_UPDATE_ACK(6, Sender.NODE),
     MARK(7, Sender.PROGRAM),
     MARK_ACK(8, Sender.NODE),
+    GATHER(91, Sender.PROGRAM),
+    GATHER_DECLINED(92, Sender.NODE),
     WATCH(9, Sender.PROGRAM),
     WAKE(10, Sender.NODE),
     FENCE(44, Sender.PROGRAM),
@@ -38,6 +40,7 @@ public enum MessageType implements Coded {
     RENEWED(16, Sender.NODE),
     LEAVE(17, Sender.PROGRAM),
     EXPIRED(4, Sender.NODE),
+    BARRIERS(90, Sender.NODE),
     ROOTS(18, Sender.NODE),
     REPORTED(19, Sender.PROGRAM),
     ASK(20, Sender.ANYONE),
@@ -96,7 +99,7 @@ public enum MessageType implements Coded {
     /** The most requests in one READ or WRITE frame. */
     public static final int MAX_REQUESTS = 16_384;
 
-    /** The most references in one MARK, or in each list of a ROOT_UPDATE. */
+    /** The most references in one MARK or GATHER, or in each list of a ROOT_UPDATE. */
     public static final int MAX_REFS = 8192;
 
     private static final Codes<MessageType> CODES = Codes.of(MessageType.class);
@@ -123,7 +126,7 @@ public enum MessageType implements Coded {
 
     /** A4: whether a program's frame that begins with this byte keeps its lease or lets a cycle go on. It may be any byte. */
     public static boolean goesFirst(byte first) {
-        return first == RENEW.code || first == REPORTED.code || first == MARK.code;
+        return first == RENEW.code || first == REPORTED.code || first == MARK.code || first == GATHER.code;
     }
 
     public static MessageType read(Reader in) {

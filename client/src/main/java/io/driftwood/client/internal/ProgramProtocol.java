@@ -1,5 +1,7 @@
 package io.driftwood.client.internal;
 
+import io.driftwood.wire.message.GatherDeclinedMessage;
+import io.driftwood.wire.message.BarriersMessage;
 import io.driftwood.client.internal.channels.ChannelTable;
 import io.driftwood.client.internal.channels.HeldMessages;
 import io.driftwood.client.internal.channels.LeaseTerms;
@@ -433,6 +435,7 @@ public final class ProgramProtocol implements Actor {
                 renewed(renewed);
                 maps.heardOf(from, renewed.mapVersion());
             }
+            case BARRIERS -> roots.jointReport().told(BarriersMessage.read(in));
             case ROOTS -> {
                 if (id() != 0 && isRunning()) roots.jointReport().asked(from, RootsMessage.read(in));
             }
@@ -495,6 +498,7 @@ public final class ProgramProtocol implements Actor {
             case HINTS -> session.hinted(HintsMessage.read(in));
             case FENCE_ACK -> session.fenced(from);
             case MARK_ACK -> roots.report().acknowledged(session.shard, from, MarkAckMessage.read(in));
+            case GATHER_DECLINED -> roots.report().declined(session.shard, from, GatherDeclinedMessage.read(in));
             case ROOT_UPDATE_ACK ->
                 roots.updates()
                         .acknowledged(

@@ -313,6 +313,11 @@ public final class Coordinator {
     /** What the collector's coordinator may know and do. */
     private final class CycleRegistry implements DirectoryView {
         @Override
+        public int protocol() {
+            return state.map().protocol();
+        }
+
+        @Override
         public int[] openShards() {
             // The collector is shown no shard until the founding has ended, so it neither polls nor begins a cycle.
             if (isFounding()) return new int[0];

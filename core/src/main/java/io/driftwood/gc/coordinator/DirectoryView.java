@@ -10,6 +10,9 @@ import java.util.function.LongConsumer;
  * within the call, and is dropped if that term ends first.
  */
 public interface DirectoryView {
+    /** U1: the version that is in force. */
+    int protocol();
+
     /** The open shards, in order, as last applied. */
     int[] openShards();
 

@@ -45,6 +45,11 @@ final class ShardStatusTracker {
         this.awakeSinceNs = lastTickNs;
     }
 
+    /** Whether so many are too many for one party to exchange packets with each. */
+    boolean areMany(int[] shards) {
+        return shards.length > settings.directShards();
+    }
+
     /** Starts a round, and counts silence from it. */
     PollRound ask(GcCommand command, int[] shards, Consumer<Map<Integer, ShardGcStatus>> done) {
         long startedNs = loop.nanoTime();

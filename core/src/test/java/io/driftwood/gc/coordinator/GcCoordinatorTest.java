@@ -1,5 +1,6 @@
 package io.driftwood.gc.coordinator;
 
+import io.driftwood.wire.VersionRange;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -139,6 +140,11 @@ class GcCoordinatorTest implements DirectoryView {
         long boundary = boundaries.isEmpty() ? 0 : boundaries.getLast();
         var status = new ShardGcStatus(1, 1, cycle, phase, 0, true, boundary, 0, 0, 0, 1 << 30, 0);
         loop.schedule(0, () -> reply.accept(status));
+    }
+
+    @Override
+    public int protocol() {
+        return VersionRange.SPOKEN.newest();
     }
 
     @Override

@@ -149,6 +149,8 @@ public final class FaultInjector {
     private void watch(FrameInFlight frame) {
         MessageType type = frame.type();
         if (type == MessageType.REPLY && frame.isRelayed()) world.count("frames: answered through a relay");
+        if (type == MessageType.GATHER) world.count("frames: marks sent to be gathered");
+        if (type == MessageType.GATHER_DECLINED) world.count("frames: gathering declined");
         if (type == MessageType.PROVISIONAL_REPLY) world.count("frames: answered provisionally");
         CommitStep step = commits.stepOf(frame);
         if (step != null) world.count("commits: " + step);
@@ -161,7 +163,7 @@ public final class FaultInjector {
             network.stall(random.spread(3 * MS, 100 * MS));
         if (type == MessageType.MOVE && active.size() < MAX_ACTIVE_FAULTS && random.chance(strandPercent))
             strandMoves();
-        if (type != cue || cuesToSkip-- > 0) return;
+        if (cue == null || !frame.isOfKind(cue) || cuesToSkip-- > 0) return;
         cue = null;
         strikeAnEnd(frame);
     }

@@ -91,7 +91,7 @@ final class LinkFaults {
         List<SimulatedHost> hosts = some(random.oneOf(35, 50, 100));
         boolean inbound = random.chance(70);
         Predicate<FrameInFlight> frames =
-                frame -> frame.type() == type && hosts.contains(inbound ? frame.to() : frame.from());
+                frame -> frame.isOfKind(type) && hosts.contains(inbound ? frame.to() : frame.from());
         active.add(type + (inbound ? " to " : " from ") + hosts + " is held up", durationNs, net.stall(frames));
     }
 

@@ -49,6 +49,11 @@ public record FrameInFlight(SimulatedHost from, SimulatedHost to, byte[] bytes) 
         return MessageType.of(bytes[start()]);
     }
 
+    /** For a fault that aims at frames of one type. A program's marks are of two. */
+    public boolean isOfKind(MessageType kind) {
+        return type() == kind || (kind == MessageType.MARK && type() == MessageType.GATHER);
+    }
+
     public int group() {
         return Bytes.u16(bytes, start() + 1);
     }

@@ -1,5 +1,6 @@
 package io.driftwood.client.internal.roots;
 
+import io.driftwood.wire.message.BarriersMessage;
 import io.driftwood.client.internal.common.MessageEncoder;
 import io.driftwood.client.internal.common.ProgramLoop;
 import io.driftwood.platform.Link;
@@ -23,6 +24,8 @@ public final class JointReport {
     private final MessageEncoder encoder;
     private final List<RootReport> parts = new CopyOnWriteArrayList<>();
     private volatile RootsMessage question = new RootsMessage(0, OutageBoundary.NONE, new int[0]);
+
+    private volatile BarriersMessage barriers = new BarriersMessage(0, new int[0], new long[0]);
 
     // The rest is the first loop's.
     private @Nullable Link asker;
@@ -48,6 +51,17 @@ public final class JointReport {
     /** The latest. Any loop may ask. */
     RootsMessage question() {
         return question;
+    }
+
+    /** Null unless the coordinator has sent that with this cycle's question. Any loop may ask. */
+    @Nullable
+    BarriersMessage barriersOf(long cycle) {
+        BarriersMessage latest = barriers;
+        return latest.cycle() == cycle ? latest : null;
+    }
+
+    public void told(BarriersMessage next) {
+        barriers = next;
     }
 
     public void asked(Link from, RootsMessage next) {

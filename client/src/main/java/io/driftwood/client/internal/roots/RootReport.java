@@ -1,5 +1,9 @@
 package io.driftwood.client.internal.roots;
 
+import io.driftwood.wire.message.GatherDeclinedMessage;
+import io.driftwood.wire.message.BarriersMessage;
+import java.util.Objects;
+import java.util.Arrays;
 import io.driftwood.client.internal.common.ByShard;
 import io.driftwood.client.internal.common.MessageEncoder;
 import io.driftwood.client.internal.common.ProgramLoop;
@@ -49,6 +53,12 @@ public final class RootReport implements RootTable.Scanner {
     /** The scan, the frames that were outstanding, and the batches of marks that are not acknowledged. */
     private int awaited;
 
+    /** Of those, the scan and the frames, which may yet give more marks. */
+    private int sources;
+
+    /** G15: the shards of the cycle, while short batches are kept back to be gathered. Otherwise null. */
+    private int @Nullable [] gathering;
+
     private boolean markingReply;
     private long loneBatchesPaidToNs;
 
@@ -94,7 +104,7 @@ public final class RootReport implements RootTable.Scanner {
         for (int shard : shards) present.set(shard & 0xFFFF);
         marked = new RefFilter(12);
         backlog.clear();
-        awaited = 1;
+        sources = 1;
         for (ShardReport part : parts.all()) {
             part.clear();
             ShardSession session = part.session;
@@ -102,8 +112,15 @@ public final class RootReport implements RootTable.Scanner {
             for (RequestFrame frame : session.frames()) {
                 // Q2: frames at an absent shard are not waited for. The scan still finds the references in them.
                 frame.inReport = present.get(session.shard);
-                if (frame.inReport) awaited++;
+                if (frame.inReport) sources++;
             }
+        }
+        awaited = sources;
+        BarriersMessage barriers = joint.barriersOf(cycle);
+        gathering = barriers == null ? null : shards;
+        for (int i = 0; barriers != null && i < barriers.shards().length; i++) {
+            ShardReport part = parts.find(barriers.shards()[i] & 0xFFFF);
+            if (part != null) part.session.readQuorum.ledAtBarrier(barriers.terms()[i]);
         }
         table.beginScan(this);
     }
@@ -126,7 +143,49 @@ public final class RootReport implements RootTable.Scanner {
 
     @Override
     public void finished() {
+        sourceEnded();
+    }
+
+    private void sourceEnded() {
+        int[] shards = gathering;
+        if (--sources == 0 && shards != null) {
+            gathering = null;
+            int width = (int) Math.ceil(Math.sqrt(shards.length));
+            for (int from = 0; from < shards.length; from += width)
+                gather(Arrays.copyOfRange(shards, from, Math.min(from + width, shards.length)));
+        }
         oneFewer();
+    }
+
+    boolean keepsShortBatches() {
+        return gathering != null;
+    }
+
+    /**
+     * G15: gives the short batches for these shards to one of them. All programs look from the same place, so that the fewest shards have
+     * marks to pass on. It is one that the program has marks for, so no session is opened for this.
+     */
+    private void gather(int[] group) {
+        ShardReport gatherer = null;
+        for (int i = 0; i < group.length; i++) {
+            ShardReport part = parts.find(group[Math.floorMod(cycle + i, group.length)] & 0xFFFF);
+            LongList few = part == null ? null : part.takeShortBatch();
+            if (few == null) continue;
+            if (gatherer == null) gatherer = part;
+            Objects.requireNonNull(gatherer).addGathered(few);
+            oneFewer();
+        }
+    }
+
+    /** G15: they go to their own shards after all. */
+    void scatter(LongList refs) {
+        for (long ref : refs.toArray()) partFor(Refs.shard(ref)).add(ref);
+    }
+
+    public void declined(int shard, Link from, GatherDeclinedMessage declined) {
+        ShardReport part = parts.get(shard);
+        if (declined.cycle() == cycle) part.scatterGathered();
+        part.session.heard(from);
     }
 
     void beginReply(int shard, RequestFrame frame) {
@@ -148,7 +207,7 @@ public final class RootReport implements RootTable.Scanner {
     /** The frame has been answered and its references taken, or it has been given up. */
     void resolved(RequestFrame frame) {
         markingReply = false;
-        if (frame.inReport) oneFewer();
+        if (frame.inReport) sourceEnded();
     }
 
     /** Whether a short batch of marks may have a packet to itself now. */

@@ -1,5 +1,8 @@
 package io.driftwood.client.internal.roots;
 
+import static io.driftwood.client.internal.common.ProgramLoop.MS;
+import io.driftwood.wire.message.MessageBody;
+import io.driftwood.wire.message.GatherMessage;
 import io.driftwood.client.internal.common.MessageEncoder;
 import io.driftwood.client.internal.common.ProgramLoop;
 import io.driftwood.client.internal.rpc.RequestFrame;
@@ -16,10 +19,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The part of a {@link RootReport} that concerns one shard: its replies, and the marks that are bound for it. Those are
- * sent in batches, a few at a time, until acknowledged (G4).
+ * sent in batches, a few at a time, until acknowledged (G4). In a large cluster some have other shards' marks too (G15).
  */
 final class ShardReport implements SessionListener {
     private static final int WINDOW = 2;
+
+    /** G15. More marks than this are worth their own packet, and would fill a gatherer's queue. */
+    private static final int MAX_GATHERED = 256;
+
+    private static final long GATHER_CHECK_NS = 100 * MS;
 
     private final ProgramLoop loop;
     private final MessageEncoder encoder;
@@ -28,6 +36,10 @@ final class ShardReport implements SessionListener {
     final ShardSession session;
     private final ArrayDeque<MarkBatch> waiting = new ArrayDeque<>();
     private final List<MarkBatch> inFlight = new ArrayList<>();
+
+    /** G15: batches with other shards' marks, until they are acknowledged. They need no window, since they are few. */
+    private final List<MarkBatch> gathered = new ArrayList<>(0);
+
     private long lastToken;
 
     private static final class MarkBatch {
@@ -60,7 +72,7 @@ final class ShardReport implements SessionListener {
         if (waiting.isEmpty() || waiting.getLast().isFull()) {
             waiting.add(new MarkBatch(report.backlog.emptyList(!waiting.isEmpty())));
             report.awaitOneMore();
-            session.wake();
+            if (!report.keepsShortBatches()) session.wake();
         }
         MarkBatch last = waiting.getLast();
         last.refs.add(ref);
@@ -69,23 +81,70 @@ final class ShardReport implements SessionListener {
         session.wake();
     }
 
+    /** Null if it has none, or had better send it itself. */
+    @Nullable
+    LongList takeShortBatch() {
+        if (waiting.isEmpty()) return null;
+        if (waiting.getLast().refs.size() <= MAX_GATHERED) return waiting.removeLast().refs;
+        session.wake();
+        return null;
+    }
+
+    void addGathered(LongList refs) {
+        if (gathered.isEmpty()) scatterWhenLost(report.cycle(), loop.now());
+        if (gathered.isEmpty() || gathered.get(gathered.size() - 1).refs.size() + refs.size() > MarkBacklog.BATCH) {
+            MarkBatch batch = new MarkBatch(new LongList(0));
+            batch.token = ++lastToken;
+            gathered.add(batch);
+            report.awaitOneMore();
+            session.wake();
+        }
+        for (long ref : refs.toArray()) gathered.get(gathered.size() - 1).refs.add(ref);
+    }
+
+    /** It does not count on the session's ticks, which pass a silent shard over. */
+    private void scatterWhenLost(long cycle, long sinceNs) {
+        loop.after(GATHER_CHECK_NS, () -> {
+            if (cycle != report.cycle() || gathered.isEmpty() || loop.ended() != null) return;
+            if (session.locator.isLost(sinceNs, 2)) scatterGathered();
+            else scatterWhenLost(cycle, sinceNs);
+        });
+    }
+
+    void scatterGathered() {
+        while (!gathered.isEmpty()) {
+            report.scatter(gathered.remove(0).refs);
+            report.oneFewer();
+        }
+    }
+
     @Override
     public boolean hasWork() {
-        return !waiting.isEmpty() || !inFlight.isEmpty();
+        return hasDueBatch() || awaitsAnswer();
+    }
+
+    private boolean hasDueBatch() {
+        return !waiting.isEmpty() && (waiting.getFirst().isFull() || !report.keepsShortBatches());
     }
 
     @Override
     public boolean awaitsAnswer() {
-        return !inFlight.isEmpty();
+        return !inFlight.isEmpty() || !gathered.isEmpty();
     }
 
     void clear() {
         waiting.clear();
         inFlight.clear();
+        gathered.clear();
     }
 
     @Override
     public void flush(Link leader) {
+        for (int i = 0; i < gathered.size(); i++) {
+            MarkBatch batch = gathered.get(i);
+            if (batch.sentTo != leader)
+                send(batch, new GatherMessage(report.cycle(), batch.token, batch.refs.toArray()), leader);
+        }
         if (!canSend()) return;
         boolean isRationed = session.locator.arePacketsDear() && !waiting.getFirst().isFull();
         if (!isRationed || report.takeRation()) sendWaiting(leader);
@@ -98,7 +157,7 @@ final class ShardReport implements SessionListener {
     }
 
     private boolean canSend() {
-        if (waiting.isEmpty()) return false;
+        if (!hasDueBatch()) return false;
         return inFlight.size() < WINDOW || (waiting.getFirst().isFull() && report.backlog.hasRoomInFlight());
     }
 
@@ -122,10 +181,15 @@ final class ShardReport implements SessionListener {
     @Override
     public void forget(Predicate<Link> gone) {
         for (MarkBatch batch : inFlight) if (batch.sentTo != null && gone.test(batch.sentTo)) batch.sentTo = null;
+        for (MarkBatch batch : gathered) if (batch.sentTo != null && gone.test(batch.sentTo)) batch.sentTo = null;
     }
 
     private void send(MarkBatch batch, Link to) {
-        to.send(encoder.frame(session.shard, new MarkMessage(report.cycle(), batch.token, batch.refs.toArray())));
+        send(batch, new MarkMessage(report.cycle(), batch.token, batch.refs.toArray()), to);
+    }
+
+    private void send(MarkBatch batch, MessageBody marks, Link to) {
+        to.send(encoder.frame(session.shard, marks));
         batch.sentTo = to;
         batch.sentNs = loop.now();
         batch.sendings++;
@@ -149,6 +213,7 @@ final class ShardReport implements SessionListener {
     }
 
     private void end(long token) {
+        if (gathered.removeIf(batch -> batch.token == token)) report.oneFewer();
         for (int i = 0; i < inFlight.size(); i++) {
             if (inFlight.get(i).token != token) continue;
             MarkBatch batch = inFlight.remove(i);

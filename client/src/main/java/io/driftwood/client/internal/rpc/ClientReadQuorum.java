@@ -25,6 +25,7 @@ public final class ClientReadQuorum {
     private static final long MIN_PATIENCE_NS = 4 * MS;
     private static final long MIN_HEDGE_NS = MS / 2;
     private static final long RETRY_NS = 100 * MS;
+    private static final long NO_TERM = -1;
 
     private final ProgramLoop loop;
     private final MessageEncoder encoder;
@@ -40,6 +41,9 @@ public final class ClientReadQuorum {
 
     /** Any check of this number or a higher one was asked for after the program's latest report of its roots began. */
     private long firstSinceReport = 1;
+
+    /** The term that the coordinator has named with its question for that report. */
+    private long barrierTerm = NO_TERM;
     /** The numbers of the unanswered questions to the leader, and its latest answer. */
     private final ArrayDeque<Long> askedOfLeader = new ArrayDeque<>(1);
 
@@ -117,6 +121,12 @@ public final class ClientReadQuorum {
     /** G2. */
     public void reportBegan() {
         firstSinceReport = highestAsked + 1;
+        barrierTerm = NO_TERM;
+    }
+
+    /** X11: the leader of this term was confirmed after the barrier of that report's cycle had come on. */
+    public void ledAtBarrier(long term) {
+        barrierTerm = term;
     }
 
     /** Whether a provisional reply can be taken now. */
@@ -128,12 +138,13 @@ public final class ClientReadQuorum {
     }
 
     /**
-     * X11: whether the references in this leader's replies are safe to hold, even if it has been deposed. If it still led after the
-     * latest report began, then all that it shows was reachable after that cycle's barriers were on. So that cycle keeps it, and a
-     * later one needs another report. To the collector, such a reply is one that was slow to arrive.
+     * X11: whether the references in this leader's replies are safe to hold, even if it has been deposed. If it still led once its
+     * barrier was on for the cycle of the latest report, then each edge that it shows is either one that the cycle follows, or was read
+     * while it led, by a frame that the report marks. A later cycle needs another report. To the collector, such a reply is one that was
+     * slow to arrive.
      */
     private boolean hasLedSinceReport(Claim claim) {
-        return confirm(firstSinceReport, claim);
+        return claim.term == barrierTerm || confirm(firstSinceReport, claim);
     }
 
     /** As {@link #ask}, unless the reply is likely to be {@link #accept accepted} without a check. */
