@@ -77,7 +77,7 @@ class GatheredMarksTest {
     @Test
     void thoseThatAreLoggedBehindTraceAreNotAcknowledged() {
         beginCycle();
-        rig.leader.command(new GcCommand.Trace(1, ExpiredPrograms.NONE), _ -> {});
+        rig.leader.gcCommandHandler().command(new GcCommand.Trace(1, ExpiredPrograms.NONE), _ -> {});
         gather(1, Rig.REMOTE);
         assertFalse(answers().contains(MessageType.MARK_ACK));
     }
