@@ -42,7 +42,9 @@ class GatheredReportTest {
         Map<Integer, Set<Long>> marks = new TreeMap<>();
         for (Sent sent : frames) {
             Reader in = sent.in();
-            stage.deliver(sent.node(), frame(MessageType.MARK_ACK, sent.group()).i64(in.i64()).i64(in.i64()));
+            stage.deliver(
+                    sent.node(),
+                    frame(MessageType.MARK_ACK, sent.group()).i64(in.i64()).i64(in.i64()));
             marks.put(sent.group(), LongStream.of(in.longs()).boxed().collect(Collectors.toSet()));
         }
         return marks;
@@ -66,7 +68,9 @@ class GatheredReportTest {
     void marksThatAreDeclinedGoToTheirOwnShards() {
         ask(2, 2);
         Sent gather = stage.one(MessageType.GATHER);
-        stage.deliver(gather.node(), frame(MessageType.GATHER_DECLINED, gather.group()).i64(2));
+        stage.deliver(
+                gather.node(),
+                frame(MessageType.GATHER_DECLINED, gather.group()).i64(2));
         expectDirectMarks();
     }
 

@@ -1,6 +1,5 @@
 package io.driftwood.client;
 
-import io.driftwood.wire.message.BarriersMessage;
 import static io.driftwood.client.Stage.failure;
 import static io.driftwood.client.Stage.frame;
 import static io.driftwood.client.Stage.id;
@@ -19,6 +18,7 @@ import io.driftwood.wire.MessageType;
 import io.driftwood.wire.OutageBoundary;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.BarriersMessage;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;

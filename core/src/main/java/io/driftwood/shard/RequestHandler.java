@@ -1,8 +1,5 @@
 package io.driftwood.shard;
 
-import io.driftwood.wire.message.GatherDeclinedMessage;
-import io.driftwood.wire.message.GatherMessage;
-import io.driftwood.wire.message.BarriersMessage;
 import io.driftwood.gc.ExpiredPrograms;
 import io.driftwood.gc.local.ClientRootSet;
 import io.driftwood.gc.shard.LeaderCollector;
@@ -26,9 +23,12 @@ import io.driftwood.wire.Reader;
 import io.driftwood.wire.Routes;
 import io.driftwood.wire.SessionId;
 import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.BarriersMessage;
 import io.driftwood.wire.message.ConvoyMessage;
 import io.driftwood.wire.message.ExpiredMessage;
 import io.driftwood.wire.message.FenceAckMessage;
+import io.driftwood.wire.message.GatherDeclinedMessage;
+import io.driftwood.wire.message.GatherMessage;
 import io.driftwood.wire.message.MarkAckMessage;
 import io.driftwood.wire.message.MarkMessage;
 import io.driftwood.wire.message.PassedReadMessage;

@@ -47,7 +47,8 @@ class GatheredMarksTest {
     private List<MessageType> answers() {
         rig.settle();
         List<MessageType> types = new ArrayList<>();
-        while (!rig.program.frames.isEmpty()) types.add(MessageType.of(rig.program.frames.remove()[0]));
+        while (!rig.program.frames.isEmpty())
+            types.add(MessageType.of(rig.program.frames.remove()[0]));
         return types;
     }
 
@@ -88,8 +89,14 @@ class GatheredMarksTest {
         gather(2, Rig.REMOTE);
         assertEquals(List.of(MessageType.GATHER_DECLINED), answers());
         for (int i = 0; i < 20; i++)
-            gather(1, LongStream.range(0, 100).map(slot -> Refs.of(Rig.OTHER_SHARD, (int) slot, 1)).toArray());
-        assertEquals(1, answers().stream().filter(type -> type == MessageType.MARK_ACK).count());
+            gather(
+                    1,
+                    LongStream.range(0, 100)
+                            .map(slot -> Refs.of(Rig.OTHER_SHARD, (int) slot, 1))
+                            .toArray());
+        assertEquals(
+                1,
+                answers().stream().filter(type -> type == MessageType.MARK_ACK).count());
         assertEquals(Phase.BARRIER_ON, rig.poll().phase());
     }
 

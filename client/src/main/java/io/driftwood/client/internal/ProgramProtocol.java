@@ -1,7 +1,5 @@
 package io.driftwood.client.internal;
 
-import io.driftwood.wire.message.GatherDeclinedMessage;
-import io.driftwood.wire.message.BarriersMessage;
 import io.driftwood.client.internal.channels.ChannelTable;
 import io.driftwood.client.internal.channels.HeldMessages;
 import io.driftwood.client.internal.channels.LeaseTerms;
@@ -49,7 +47,9 @@ import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.message.AnswerMessage;
+import io.driftwood.wire.message.BarriersMessage;
 import io.driftwood.wire.message.ExpiredMessage;
+import io.driftwood.wire.message.GatherDeclinedMessage;
 import io.driftwood.wire.message.HintsMessage;
 import io.driftwood.wire.message.JoinRefusedMessage;
 import io.driftwood.wire.message.JoinedMessage;

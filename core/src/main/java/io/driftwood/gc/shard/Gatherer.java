@@ -38,8 +38,8 @@ public final class Gatherer {
     public boolean take(GatherMessage marks, Runnable acknowledge) {
         long[] refs = marks.refs();
         if (refs.length > MessageType.MAX_REFS) throw new MalformedException("too many marks in one frame");
-        if (!isBeforeTrace(state, marks.cycle()) || state.remoteSatbFullness(unappliedRefs + refs.length) > MAX_FULLNESS)
-            return false;
+        if (!isBeforeTrace(state, marks.cycle())
+                || state.remoteSatbFullness(unappliedRefs + refs.length) > MAX_FULLNESS) return false;
         Writer record = GcLogRecord.GATHERED.begin(log, Long.BYTES * (1 + refs.length));
         if (record == null) return true;
         record.i64(marks.cycle());

@@ -1,6 +1,5 @@
 package io.driftwood.gc.coordinator;
 
-import io.driftwood.wire.VersionRange;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -14,6 +13,7 @@ import io.driftwood.storage.SteppedLoop;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.OutageBoundary;
 import io.driftwood.wire.Routes;
+import io.driftwood.wire.VersionRange;
 import io.driftwood.wire.Writer;
 import java.util.ArrayList;
 import java.util.List;

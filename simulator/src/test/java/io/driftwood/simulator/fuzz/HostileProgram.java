@@ -107,7 +107,12 @@ final class HostileProgram implements Actor {
         int shard = random.nextInt(1, 4);
         Writer out = switch (random.nextInt(12)) {
             case 0 -> fields(signed(MessageType.ROOT_UPDATE, shard), "nnz[[", random, shard);
-            case 1 -> fields(signed(random.nextBoolean() ? MessageType.MARK : MessageType.GATHER, shard), "nn[", random, shard);
+            case 1 ->
+                fields(
+                        signed(random.nextBoolean() ? MessageType.MARK : MessageType.GATHER, shard),
+                        "nn[",
+                        random,
+                        shard);
             case 2 ->
                 fields(
                         fields(signed(MessageType.WATCH, shard), "1n1", random, shard)

@@ -1,8 +1,8 @@
 package io.driftwood.client.internal.common;
 
-import java.util.Arrays;
 import io.driftwood.wire.Invariants;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

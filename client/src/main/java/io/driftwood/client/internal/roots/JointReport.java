@@ -1,12 +1,12 @@
 package io.driftwood.client.internal.roots;
 
-import io.driftwood.wire.message.BarriersMessage;
 import io.driftwood.client.internal.common.MessageEncoder;
 import io.driftwood.client.internal.common.ProgramLoop;
 import io.driftwood.platform.Link;
 import io.driftwood.wire.Invariants;
 import io.driftwood.wire.OutageBoundary;
 import io.driftwood.wire.Refs;
+import io.driftwood.wire.message.BarriersMessage;
 import io.driftwood.wire.message.ReportedMessage;
 import io.driftwood.wire.message.RootsMessage;
 import java.util.ArrayList;

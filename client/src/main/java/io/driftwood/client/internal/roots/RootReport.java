@@ -1,9 +1,5 @@
 package io.driftwood.client.internal.roots;
 
-import io.driftwood.wire.message.GatherDeclinedMessage;
-import io.driftwood.wire.message.BarriersMessage;
-import java.util.Objects;
-import java.util.Arrays;
 import io.driftwood.client.internal.common.ByShard;
 import io.driftwood.client.internal.common.MessageEncoder;
 import io.driftwood.client.internal.common.ProgramLoop;
@@ -15,9 +11,13 @@ import io.driftwood.platform.Link;
 import io.driftwood.wire.Invariants;
 import io.driftwood.wire.OutageBoundary;
 import io.driftwood.wire.Refs;
+import io.driftwood.wire.message.BarriersMessage;
+import io.driftwood.wire.message.GatherDeclinedMessage;
 import io.driftwood.wire.message.MarkAckMessage;
 import io.driftwood.wire.message.RootsMessage;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,16 +1,17 @@
 package io.driftwood.client.internal.roots;
 
 import static io.driftwood.client.internal.common.ProgramLoop.MS;
-import io.driftwood.wire.message.MessageBody;
-import io.driftwood.wire.message.GatherMessage;
+
 import io.driftwood.client.internal.common.MessageEncoder;
 import io.driftwood.client.internal.common.ProgramLoop;
 import io.driftwood.client.internal.rpc.RequestFrame;
 import io.driftwood.client.internal.rpc.SessionListener;
 import io.driftwood.client.internal.rpc.ShardSession;
 import io.driftwood.platform.Link;
+import io.driftwood.wire.message.GatherMessage;
 import io.driftwood.wire.message.MarkAckMessage;
 import io.driftwood.wire.message.MarkMessage;
+import io.driftwood.wire.message.MessageBody;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -146,7 +147,8 @@ final class ShardReport implements SessionListener {
                 send(batch, new GatherMessage(report.cycle(), batch.token, batch.refs.toArray()), leader);
         }
         if (!canSend()) return;
-        boolean isRationed = session.locator.arePacketsDear() && !waiting.getFirst().isFull();
+        boolean isRationed =
+                session.locator.arePacketsDear() && !waiting.getFirst().isFull();
         if (!isRationed || report.takeRation()) sendWaiting(leader);
     }
 
