@@ -59,8 +59,8 @@ final class JobOptions {
     @Option(
             names = "--planner-loops",
             paramLabel = "N",
-            description = "The most loops that a planner's client may use. Default: 1.")
-    int plannerLoops = 1;
+            description = "The most loops that a planner's client may use. Default: 2 if it has two cores, or else 1.")
+    private int plannerLoops;
 
     @Option(names = "--chain", paramLabel = "N", description = "Adds a chain of N objects with 30%% of links remote.")
     long chain;
@@ -142,6 +142,14 @@ final class JobOptions {
                 ? Runtime.getRuntime().availableProcessors() / (startsCluster() ? 8 : 1)
                 : CoreSet.parse(plannerCores).size() * 3 / 4;
         return Math.max(2, cores);
+    }
+
+    /** A second loop that lacks a core of its own only makes batches smaller (journal/client-loops.md). */
+    int plannerLoops() {
+        if (plannerLoops != 0) return plannerLoops;
+        int cores = CoreSet.parse(plannerCores).size();
+        if (cores == 0 && !startsCluster()) cores = Runtime.getRuntime().availableProcessors();
+        return cores >= 2 * localPlanners() ? 2 : 1;
     }
 
     int allPlanners() {

@@ -44,13 +44,13 @@ public final class PlannerProcesses implements AutoCloseable {
             if (!cores.isEmpty()) command.addAll(List.of("taskset", "-c", cores));
             command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
             command.addAll(jvmOptions());
-            if (options.plannerLoops > 1) command.addAll(jvmOptionsFor(options.plannerLoops));
+            if (options.plannerLoops() > 1) command.addAll(jvmOptionsFor(options.plannerLoops()));
             if (options.plannerJvm.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC")))
                 command.addAll(COLLECTOR);
             command.addAll(options.plannerJvm);
             command.addAll(List.of("-cp", System.getProperty("java.class.path"), PlannerProcesses.class.getName()));
             command.addAll(List.of(String.join(",", seeds), Objects.toString(credentials, ""), options.name, clock));
-            command.addAll(List.of(Integer.toString(options.lingerUs), Integer.toString(options.plannerLoops)));
+            command.addAll(List.of(Integer.toString(options.lingerUs), Integer.toString(options.plannerLoops())));
             start(command);
         }
     }

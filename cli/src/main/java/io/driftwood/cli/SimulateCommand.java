@@ -96,6 +96,12 @@ final class SimulateCommand implements Callable<Integer> {
     private @Nullable Integer planners;
 
     @Option(
+            names = "--planner-loops",
+            paramLabel = "N",
+            description = "With --network: the most that each starts as it gets busy (default: ${DEFAULT-VALUE}).")
+    private int plannerLoops = 2;
+
+    @Option(
             names = "--rate",
             split = ",",
             paramLabel = "R",
@@ -205,7 +211,7 @@ final class SimulateCommand implements Callable<Integer> {
         int plannerCount = planners != null ? planners : Math.ceilDiv(3 * scale, 10);
         var stalls = new Stalls((long) (stallGapMs * 1e6), (long) (stallMs * 1e6));
         var load = new LatencySimulation.Load(
-                scale, plannerCount, ordersPerNode, ratesPerNode, measuredMs, cycles, stalls);
+                scale, plannerCount, plannerLoops, ordersPerNode, ratesPerNode, measuredMs, cycles, stalls);
         LatencySimulation.run(load, costs, seed == null ? from : seed, System.out);
         return 0;
     }

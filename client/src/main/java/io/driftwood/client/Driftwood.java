@@ -1,5 +1,7 @@
 package io.driftwood.client;
 
+import java.util.function.IntToLongFunction;
+import java.util.function.IntConsumer;
 import io.driftwood.platform.Actor;
 import io.driftwood.platform.Link;
 import io.driftwood.platform.Loop;
@@ -103,14 +105,33 @@ public final class Driftwood implements AutoCloseable {
      */
     public Actor embedLoop(Loop loop, Network network, Runnable wake) {
         Engine first = engine();
-        if (membership.current().connection().hasOwnLoop())
-            throw new BadArgumentException("only an embedded client can be given a loop; use Options.loops");
+        checkIsEmbedded();
         Options.checkLoops(first.all.members().size() + 1);
         if (!first.program.isRunning()) throw new ClosedException("the program has ended", false);
         Engine next = new Engine(membership.options, loop, network, wake, null, first);
         next.block = first.block;
         first.all.add(next);
         return next;
+    }
+
+    /**
+     * Has an embedded client use as many loops as its load needs, within {@link Options#loops}. Call it once, on the first.
+     *
+     * @param addLoop calls {@link #embedLoop}
+     * @param busyNs how long all the turns of each loop have taken, by the order in which they were embedded
+     */
+    public void embedLoopsOnDemand(Runnable addLoop, IntToLongFunction busyNs) {
+        checkIsEmbedded();
+        Engine first = engine();
+        IntConsumer startUpTo = count -> {
+            for (int loops = first.all.members().size(); loops < count; loops++) addLoop.run();
+        };
+        new LoopBalancer(first, membership.options, startUpTo, busyNs).start();
+    }
+
+    private void checkIsEmbedded() {
+        if (membership.current().connection().hasOwnLoop())
+            throw new BadArgumentException("only an embedded client can be given a loop; use Options.loops");
     }
 
     private static CompletableFuture<Driftwood> join(Connection connection, Options options) {

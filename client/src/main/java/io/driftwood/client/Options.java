@@ -20,7 +20,7 @@ public final class Options {
     static final long ADAPTIVE = -1;
 
     private static final Duration MAX_LINGER = Duration.ofMillis(10);
-    private static final int MAX_LOOPS = 16;
+    static final int MAX_LOOPS = 16;
 
     final List<String> seeds;
 

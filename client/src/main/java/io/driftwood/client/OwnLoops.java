@@ -1,11 +1,9 @@
 package io.driftwood.client;
 
-import io.driftwood.client.internal.threads.LoopDemand;
 import io.driftwood.platform.Link;
 import io.driftwood.transport.EventLoop;
 import io.driftwood.transport.LastSteps;
 import io.driftwood.transport.LoopThread;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -20,9 +18,6 @@ import org.slf4j.LoggerFactory;
 final class OwnLoops {
     private static final Logger LOG = LoggerFactory.getLogger("io.driftwood.client.Driftwood");
 
-    /** By how much of their time two loops may differ in being busy, before scopes are moved from one to the other. */
-    private static final double UNEVEN = 0.1;
-
     final Engine first;
     /** Completes when every loop has stopped. */
     final CompletableFuture<Void> stopped = new CompletableFuture<>();
@@ -36,10 +31,7 @@ final class OwnLoops {
     private final List<Running> loops = new CopyOnWriteArrayList<>();
     private final AtomicInteger unstopped = new AtomicInteger();
 
-    // The rest is the first loop's.
-    private final LoopDemand demand;
-    private long reviewedNs;
-    /** Less than was asked for, once a loop could not be started. */
+    /** Less than was asked for, once a loop could not be started. Only the first loop uses it. */
     private int mostLoops;
 
     /** @param onFailure as {@link EventLoop#onFailure} */
@@ -47,14 +39,12 @@ final class OwnLoops {
         this.options = options;
         this.role = role;
         this.onFailure = onFailure;
-        demand = new LoopDemand(options.leastLoops, options.mostLoops);
         mostLoops = options.mostLoops;
         first = start(null);
     }
 
     private final class Running {
         final EventLoop loop;
-        long busyNsAtReview;
 
         @Nullable
         Engine engine;
@@ -75,12 +65,6 @@ final class OwnLoops {
             else loop.spaceTurns(() -> made.program.isBusy() ? options.lingerNs : 0);
             engine = made;
             return made;
-        }
-
-        long busyNsSinceReview() {
-            long before = busyNsAtReview;
-            busyNsAtReview = loop.busyNs();
-            return busyNsAtReview - before;
         }
     }
 
@@ -107,32 +91,10 @@ final class OwnLoops {
 
     /** On the first loop, once the program has joined. */
     void followLoad() {
-        use(options.leastLoops);
-        if (options.mostLoops > 1) reviewLater();
+        new LoopBalancer(first, options, this::startUpTo, index -> loops.get(index).loop.busyNs()).start();
     }
 
-    private void reviewLater() {
-        reviewedNs = first.loop.nanoTime();
-        first.loop.schedule(LoopDemand.PERIOD_NS, this::review);
-    }
-
-    private void review() {
-        double periodNs = (double) (first.loop.nanoTime() - reviewedNs);
-        List<Double> busy = loops.stream()
-                .map(each -> each.busyNsSinceReview() / periodNs)
-                .toList()
-                .subList(0, first.all.onDuty());
-        // Equal shares are not equal loads. The first loop has the channels too, and a long-lived scope stays where it
-        // is.
-        double most = Collections.max(busy);
-        double least = Collections.min(busy);
-        if (most - least > UNEVEN) first.all.moveShift(busy.indexOf(most), busy.indexOf(least));
-        use(demand.review(busy.size(), busy.stream().mapToDouble(share -> share).sum()));
-        reviewLater();
-    }
-
-    private void use(int count) {
-        if (!first.program.isRunning()) return;
+    private void startUpTo(int count) {
         try {
             while (loops.size() < Math.min(count, mostLoops)) first.all.add(start(first));
         } catch (RuntimeException | OutOfMemoryError noThreadOrDescriptor) {
@@ -141,7 +103,6 @@ final class OwnLoops {
                     "the client could not start another loop, and goes on with those that it has",
                     noThreadOrDescriptor));
         }
-        first.all.putOnDuty(count);
     }
 
     long packetsSent() {

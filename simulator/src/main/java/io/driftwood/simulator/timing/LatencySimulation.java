@@ -1,5 +1,8 @@
 package io.driftwood.simulator.timing;
 
+import io.driftwood.client.Options;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import static io.driftwood.simulator.world.World.MS;
 import static io.driftwood.simulator.world.World.SECOND;
 
@@ -9,7 +12,6 @@ import io.driftwood.simulator.world.SeededRandom;
 import io.driftwood.simulator.world.SimulatedProcess;
 import io.driftwood.wire.CycleStatus;
 import java.io.PrintStream;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
@@ -30,7 +32,8 @@ public final class LatencySimulation {
     private static final long BURST_NS = 100 * MS;
     private static final double BURST_FACTOR = 1.5;
     private static final int MAX_STRETCHES_PER_CYCLE = 40;
-    private static final String ROW = "%-9s %10s %7s %7s %7s %5s %6s %7s %9s %9s  %s%n";
+    private static final int MAX_PLANNER_LOOPS = 16;
+    private static final String ROW = "%-9s %10s %7s %7s %7s %5s %6s %7s %9s %9s %5s  %s%n";
 
     private final TimedCluster timed;
     private final List<SimulatedProcess> nodes;
@@ -38,12 +41,14 @@ public final class LatencySimulation {
     private final PrintStream out;
 
     /**
+     * @param plannerLoops the most that each may use. Its client adds them as a real one does
      * @param measuredMs the length of the steady stretch, and of the one after the burst
      * @param cycles if above 0, there is no burst, and steady stretches follow each other until so many full cycles have ended at that rate
      */
     public record Load(
             int nodes,
             int planners,
+            int plannerLoops,
             int ordersPerNode,
             List<Integer> replansPerNodePerS,
             int measuredMs,
@@ -66,11 +71,13 @@ public final class LatencySimulation {
                 || load.replansPerNodePerS.stream().anyMatch(rate -> rate < 1)
                 || load.measuredMs < 1)
             throw new IllegalArgumentException("the planners, the orders, the rate and the time must be at least 1");
+        if (load.plannerLoops < 1 || load.plannerLoops > MAX_PLANNER_LOOPS)
+            throw new IllegalArgumentException("a planner has from 1 to " + MAX_PLANNER_LOOPS + " loops");
         if (load.cycles < 0) throw new IllegalArgumentException("the cycles can't be fewer than 0");
         out.printf("A simulation of %s, with %s.%n", load, costs);
         Tuning tuning = Tuning.PRODUCTION.withEntryCache(ENTRY_CACHE_BYTES);
-        try (var timed = new TimedCluster(
-                load.nodes, load.planners, load.ordersPerNode, costs, seed, UnaryOperator.identity(), tuning)) {
+        UnaryOperator<Options> loops = options -> options.loops(load.plannerLoops);
+        try (var timed = new TimedCluster(load.nodes, load.planners, load.ordersPerNode, costs, seed, loops, tuning)) {
             var orders =
                     new SkewedOrders(timed.cluster.openShards().length, load.ordersPerNode, new SeededRandom(seed));
             for (TimedPlanner planner : timed.planners) planner.pickFrom(orders);
@@ -79,7 +86,7 @@ public final class LatencySimulation {
     }
 
     private void run(Load load, SeededRandom random) {
-        out.println("Packets are for each replan. The loops' busy time is given as the mean and the most.");
+        out.println("Packets are for each replan. The loops' busy time is given as the mean and the most, and then how many the planners have started.");
         out.println("The time in line is the mean, with the share of waits that were over 10 ms.");
         out.printf(
                 ROW,
@@ -93,6 +100,7 @@ public final class LatencySimulation {
                 "packets",
                 "nodes",
                 "planners",
+                "loops",
                 "cycles");
         timed.offer(load.nodes * load.replansPerNodePerS.getFirst() / 10.0);
         measure("a tenth", SECOND);
@@ -130,8 +138,8 @@ public final class LatencySimulation {
     private String measure(String name, long durationNs) {
         var packets = new PacketCensus();
         timed.net.tapPackets(packets::count);
-        long[] nodesBefore = busyNs(nodes);
-        long[] plannersBefore = busyNs(planners);
+        var nodesBefore = busyNs(nodes);
+        var plannersBefore = busyNs(planners);
         RoutingTotals routingBefore = RoutingTotals.of(timed);
         ReplanTimes times = timed.run(durationNs);
         CycleStatus cycle = timed.cluster.cycle();
@@ -147,6 +155,7 @@ public final class LatencySimulation {
                 String.format("%.1f", (double) packets.total() / times.done()),
                 busySince(nodesBefore, nodes, durationNs),
                 busySince(plannersBefore, planners, durationNs),
+                busyNs(planners).size(),
                 cycle == null
                         ? ""
                         : String.format(
@@ -156,14 +165,17 @@ public final class LatencySimulation {
         return packets.forEachOf(times.done());
     }
 
-    private static long[] busyNs(List<SimulatedProcess> processes) {
-        return processes.stream().mapToLong(SimulatedProcess::busyNs).toArray();
+    private static Map<SimulatedProcess, Long> busyNs(List<SimulatedProcess> processes) {
+        Map<SimulatedProcess, Long> byLoop = new LinkedHashMap<>();
+        for (SimulatedProcess process : processes) for (SimulatedProcess loop : process.loops()) byLoop.put(loop, loop.busyNs());
+        return byLoop;
     }
 
-    private static String busySince(long[] before, List<SimulatedProcess> processes, long durationNs) {
-        long[] busyNs = busyNs(processes);
-        Arrays.setAll(busyNs, i -> busyNs[i] - before[i]);
-        var all = Arrays.stream(busyNs).summaryStatistics();
+    private static String busySince(
+            Map<SimulatedProcess, Long> before, List<SimulatedProcess> processes, long durationNs) {
+        var all = busyNs(processes).entrySet().stream()
+                .mapToLong(loop -> loop.getValue() - before.getOrDefault(loop.getKey(), 0L))
+                .summaryStatistics();
         return String.format("%.0f/%.0f%%", 100 * all.getAverage() / durationNs, 100.0 * all.getMax() / durationNs);
     }
 }
