@@ -130,8 +130,9 @@ public final class Schema {
     /** A shorter way to a new object's bytes. Null if the record was read with more than it has a place for. */
     @Nullable
     ImageBuilder imageOf(Record value) {
-        RecordLayout layout = layoutFor(value);
-        return layout.imageOf(value, number(layout));
+        TypeNumbers known = numbers.current();
+        RecordLayout layout = known.inHeap(value.getClass());
+        return layout.imageOf(value, known.numberOf(layout));
     }
 
     /**
@@ -236,7 +237,7 @@ public final class Schema {
     }
 
     RecordLayout layoutFor(Object record) {
-        return numbers.current().inHeap(RecordLayout.of(record.getClass()));
+        return numbers.current().inHeap(record.getClass());
     }
 
     /** The slot that reads and writes the field's values in this heap. */

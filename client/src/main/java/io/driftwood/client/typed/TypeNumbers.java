@@ -19,6 +19,9 @@ final class TypeNumbers {
     /** By {@link RecordLayout#index}: each as it lies {@link RecordLayout#inHeap in this heap}. */
     private final RecordLayout[] inHeap;
 
+    /** The same by the hash of the class, in a table with few collisions. A new record finds its layout here sooner than in a ClassValue. */
+    private final @Nullable RecordLayout[] byClass;
+
     /** By line of the registry. Null unless the line lists all of the layout's fields: see {@link TypeLines}. */
     private final @Nullable RecordLayout[] layouts;
 
@@ -33,6 +36,7 @@ final class TypeNumbers {
         hasSeveralLines = new boolean[numberOfLayout.length];
         layouts = new RecordLayout[entries.size()];
         inHeap = new RecordLayout[numberOfLayout.length];
+        byClass = new RecordLayout[Integer.highestOneBit(1 + 16 * declared.size())];
         Spelling spelling = new Spelling(entries);
         Map<Class<?>, List<String>> fields = new HashMap<>();
         for (RecordLayout own : declared)
@@ -49,6 +53,7 @@ final class TypeNumbers {
                             ? own.inHeap(original, position -> forms.of(own.type, position))
                             : own;
             inHeap[layout.index] = layout;
+            byClass[placeOf(layout.type)] = layout;
             numberOfLayout[layout.index] = TypeRegistry.FIRST_NUMBER + toWrite;
             hasSeveralLines[layout.index] = lines.length > 1;
             for (int line : lines) {
@@ -77,6 +82,16 @@ final class TypeNumbers {
     RecordLayout inHeap(RecordLayout layout) {
         numberOf(layout);
         return inHeap[layout.index];
+    }
+
+    /** The same, for a record's class. */
+    RecordLayout inHeap(Class<?> type) {
+        RecordLayout layout = byClass[placeOf(type)];
+        return layout != null && layout.type == type ? layout : inHeap(RecordLayout.of(type));
+    }
+
+    private int placeOf(Class<?> type) {
+        return System.identityHashCode(type) & (byClass.length - 1);
     }
 
     boolean hasSeveralLines(RecordLayout layout) {
