@@ -1,7 +1,5 @@
 package io.driftwood.client;
 
-import java.util.function.IntToLongFunction;
-import java.util.function.IntConsumer;
 import io.driftwood.platform.Actor;
 import io.driftwood.platform.Link;
 import io.driftwood.platform.Loop;
@@ -13,6 +11,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**

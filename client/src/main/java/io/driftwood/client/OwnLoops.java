@@ -91,7 +91,12 @@ final class OwnLoops {
 
     /** On the first loop, once the program has joined. */
     void followLoad() {
-        new LoopBalancer(first, options, this::startUpTo, index -> loops.get(index).loop.busyNs()).start();
+        new LoopBalancer(
+                        first,
+                        options,
+                        this::startUpTo,
+                        index -> loops.get(index).loop.busyNs())
+                .start();
     }
 
     private void startUpTo(int count) {

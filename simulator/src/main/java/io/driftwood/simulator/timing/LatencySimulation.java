@@ -1,18 +1,18 @@
 package io.driftwood.simulator.timing;
 
-import io.driftwood.client.Options;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import static io.driftwood.simulator.world.World.MS;
 import static io.driftwood.simulator.world.World.SECOND;
 
+import io.driftwood.client.Options;
 import io.driftwood.simulator.cluster.Tuning;
 import io.driftwood.simulator.world.CostModel;
 import io.driftwood.simulator.world.SeededRandom;
 import io.driftwood.simulator.world.SimulatedProcess;
 import io.driftwood.wire.CycleStatus;
 import java.io.PrintStream;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
 
@@ -86,7 +86,8 @@ public final class LatencySimulation {
     }
 
     private void run(Load load, SeededRandom random) {
-        out.println("Packets are for each replan. The loops' busy time is given as the mean and the most, and then how many the planners have started.");
+        out.println(
+                "Packets are for each replan. The loops' busy time is given as the mean and the most, and then how many the planners have started.");
         out.println("The time in line is the mean, with the share of waits that were over 10 ms.");
         out.printf(
                 ROW,
@@ -167,7 +168,8 @@ public final class LatencySimulation {
 
     private static Map<SimulatedProcess, Long> busyNs(List<SimulatedProcess> processes) {
         Map<SimulatedProcess, Long> byLoop = new LinkedHashMap<>();
-        for (SimulatedProcess process : processes) for (SimulatedProcess loop : process.loops()) byLoop.put(loop, loop.busyNs());
+        for (SimulatedProcess process : processes)
+            for (SimulatedProcess loop : process.loops()) byLoop.put(loop, loop.busyNs());
         return byLoop;
     }
 
