@@ -60,10 +60,14 @@ final class ReadRecords {
     }
 
     private @Nullable Ref firstHandleOf(Object record) {
+        if (firstHandle == null) return null;
         try {
-            return firstHandle == null ? null : Slot.toRef(firstHandle.invokeExact(record));
+            Object value = firstHandle.invokeExact(record);
+            return value instanceof Handle<?> handle ? handle.ref() : (Ref) value;
+        } catch (Error e) {
+            throw e;
         } catch (Throwable e) {
-            throw RecordShape.unchecked(e);
+            throw new LinkageError("a field of its own class can always be read", e);
         }
     }
 
