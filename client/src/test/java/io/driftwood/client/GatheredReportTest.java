@@ -22,7 +22,7 @@ import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-/** G15: after BARRIERS, one shard of the first two takes the marks of both. */
+/** G17: after BARRIERS, one shard of the first two takes the marks of both. */
 class GatheredReportTest {
     private static final int[] SHARDS = {1, 2, 3};
 

@@ -30,7 +30,7 @@ public enum GcLogRecord implements Coded {
     MARK_COMPLETE(9),
     /** {@code cycle:i64 position:i64}: so many of the unsorted cuts become mark roots, or join the remote SATB queue (G11). */
     SORT_CUTS(10),
-    /** {@code cycle:i64 ref:i64...}: a program's marks for several shards, which are taken as if the barrier had caught them (G15). */
+    /** {@code cycle:i64 ref:i64...}: a program's marks for several shards, which are taken as if the barrier had caught them (G17). */
     GATHERED(20);
 
     private static final Codes<GcLogRecord> CODES = Codes.of(GcLogRecord.class);

@@ -26,7 +26,7 @@ final class Referrers {
 
     private final ShardState state;
 
-    /** What each program marked here in the latest cycle, which may be other shards' objects (G15). Nowhere else does a shard learn what programs hold. */
+    /** What each program marked here in the latest cycle, which may be other shards' objects (G17). Nowhere else does a shard learn what programs hold. */
     private final Map<Integer, List<long[]>> reports = new TreeMap<>();
 
     /** The programs of whose reports only a part is kept. */
@@ -104,7 +104,7 @@ final class Referrers {
 
     /** Returns whether it did anything. */
     boolean slice() {
-        // G15: no program may have reported to this shard, though it holds objects here.
+        // G17: no program may have reported to this shard, though it holds objects here.
         if (state.collector.hasAllReports()) forgetReportsBefore(state.collector.cycle());
         if (asker == null) return false;
         Heap heap = state.heap;

@@ -20,7 +20,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
-/** G15: a shard that has acknowledged a program's marks for another owes them to the mark. */
+/** G17: a shard that has acknowledged a program's marks for another owes them to the mark. */
 class GatheredMarksTest {
     private static final int MAX_QUEUED = 1024;
 

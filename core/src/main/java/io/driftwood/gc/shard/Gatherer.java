@@ -12,7 +12,7 @@ import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.GatherMessage;
 
 /**
- * G15: a leader's taking of programs' marks for other shards, so that reports do not cost a packet for each program and shard.
+ * G17: a leader's taking of programs' marks for other shards, so that reports do not cost a packet for each program and shard.
  *
  * <ol>
  *   <li>It logs them. Every member then takes them as references that its barrier has caught, so they join the remote SATB queue.

@@ -6,7 +6,7 @@ import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 
 /**
- * Goes just ahead of ROOTS in a large cluster, and spares the program an exchange with each shard (G15, X11). A program that misses it loses
+ * Goes just ahead of ROOTS in a large cluster, and spares the program an exchange with each shard (G17, X11). A program that misses it loses
  * only time.
  *
  * @param terms for each of the shards, a term whose leader was confirmed after this cycle's barrier had come on there

@@ -4,7 +4,7 @@ import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 
-/** G15: the shard has no room for others' marks, so the program must send each to its own shard. */
+/** G17: the shard has no room for others' marks, so the program must send each to its own shard. */
 public record GatherDeclinedMessage(long cycle) implements MessageBody {
     public static GatherDeclinedMessage read(Reader in) {
         return new GatherDeclinedMessage(in.i64());

@@ -5,7 +5,7 @@ import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 
 /**
- * G15: part of a program's report that has marks for several shards. The one that it is sent to passes them on, and answers as it does a MARK.
+ * G17: part of a program's report that has marks for several shards. The one that it is sent to passes them on, and answers as it does a MARK.
  *
  * @param token comes back in the answer
  */

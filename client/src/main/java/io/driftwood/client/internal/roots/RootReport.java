@@ -56,7 +56,7 @@ public final class RootReport implements RootTable.Scanner {
     /** Of those, the scan and the frames, which may yet give more marks. */
     private int sources;
 
-    /** G15: the shards of the cycle, while short batches are kept back to be gathered. Otherwise null. */
+    /** G17: the shards of the cycle, while short batches are kept back to be gathered. Otherwise null. */
     private int @Nullable [] gathering;
 
     private boolean markingReply;
@@ -162,7 +162,7 @@ public final class RootReport implements RootTable.Scanner {
     }
 
     /**
-     * G15: gives the short batches for these shards to one of them. All programs look from the same place, so that the fewest shards have
+     * G17: gives the short batches for these shards to one of them. All programs look from the same place, so that the fewest shards have
      * marks to pass on. It is one that the program has marks for, so no session is opened for this.
      */
     private void gather(int[] group) {
@@ -177,7 +177,7 @@ public final class RootReport implements RootTable.Scanner {
         }
     }
 
-    /** G15: they go to their own shards after all. */
+    /** G17: they go to their own shards after all. */
     void scatter(LongList refs) {
         for (long ref : refs.toArray()) partFor(Refs.shard(ref)).add(ref);
     }

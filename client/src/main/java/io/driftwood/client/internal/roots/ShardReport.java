@@ -20,12 +20,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The part of a {@link RootReport} that concerns one shard: its replies, and the marks that are bound for it. Those are
- * sent in batches, a few at a time, until acknowledged (G4). In a large cluster some have other shards' marks too (G15).
+ * sent in batches, a few at a time, until acknowledged (G4). In a large cluster some have other shards' marks too (G17).
  */
 final class ShardReport implements SessionListener {
     private static final int WINDOW = 2;
 
-    /** G15. More marks than this are worth their own packet, and would fill a gatherer's queue. */
+    /** G17. More marks than this are worth their own packet, and would fill a gatherer's queue. */
     private static final int MAX_GATHERED = 256;
 
     private static final long GATHER_CHECK_NS = 100 * MS;
@@ -38,7 +38,7 @@ final class ShardReport implements SessionListener {
     private final ArrayDeque<MarkBatch> waiting = new ArrayDeque<>();
     private final List<MarkBatch> inFlight = new ArrayList<>();
 
-    /** G15: batches with other shards' marks, until they are acknowledged. They need no window, since they are few. */
+    /** G17: batches with other shards' marks, until they are acknowledged. They need no window, since they are few. */
     private final List<MarkBatch> gathered = new ArrayList<>(0);
 
     private long lastToken;
