@@ -305,6 +305,11 @@ final class NodeLoop implements LoopView {
         return busy;
     }
 
+    /** See {@link io.driftwood.platform.Actor#afterReap}. */
+    void afterReap(boolean isHeld) {
+        if (groups != null && !isHeld && !isChangingOwner) groups.replication.afterReap();
+    }
+
     @Nullable
     Coordinator coordinator() {
         return groups == null ? null : groups.coordinator();

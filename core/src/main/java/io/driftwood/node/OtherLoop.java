@@ -97,4 +97,10 @@ final class OtherLoop implements Actor {
         exchange.other.flush();
         return busy;
     }
+
+    @Override
+    public void afterReap() {
+        state.afterReap(isHeld);
+        exchange.other.flush();
+    }
 }

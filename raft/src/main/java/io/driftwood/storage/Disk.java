@@ -22,7 +22,10 @@ public interface Disk {
         LOG_END
     }
 
-    /** Called on the node's loop, never within the call that started the operation. */
+    /**
+     * Called on the node's loop, never within the call that started the operation. That of a write in one of the log's two queues may
+     * be called in the middle of a turn, by {@link io.driftwood.platform.Loop#reap}.
+     */
     interface Completion {
         /** @param failure null, or why it failed, in words for an operator */
         void completed(@Nullable String failure);

@@ -10,6 +10,9 @@ interface LoopCallbacks {
 
     void receive(Link from, Reader frame);
 
+    /** See {@link io.driftwood.platform.Loop#reap}. */
+    void reap(long nowNs);
+
     void disconnected(Link link);
 
     /** The address cannot be used, and trying again will not help. */

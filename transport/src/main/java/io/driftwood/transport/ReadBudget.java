@@ -46,14 +46,16 @@ final class ReadBudget {
     private long lastClientsBytes;
     private long clientsNs;
     private long readNs;
+    private long frameBeganNs;
 
     ReadBudget(ByteBufAllocator allocator) {
         shared = allocator.directBuffer(READ_BYTES);
     }
 
     /** At the start of each read. */
-    void spend(Source source, int bytes) {
+    void spend(Source source, int bytes, long nowNs) {
         readNs = 0;
+        frameBeganNs = nowNs;
         if (source == Source.NODE) nodesBytes += bytes;
         else clientsBytes += bytes;
     }
@@ -62,8 +64,10 @@ final class ReadBudget {
         return clientsNs < TURN_NS || readNs < LATE_READ_NS;
     }
 
-    void clientFrameTook(long ns) {
-        long countedNs = Math.min(ns, MAX_FRAME_NS);
+    /** The next of that read begins now. */
+    void clientFrameEnded(long nowNs) {
+        long countedNs = Math.min(nowNs - frameBeganNs, MAX_FRAME_NS);
+        frameBeganNs = nowNs;
         clientsNs += countedNs;
         readNs += countedNs;
     }

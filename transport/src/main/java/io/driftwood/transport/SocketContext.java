@@ -58,6 +58,11 @@ final class SocketContext {
     /** The links that have something to write, or want to connect, at the end of this turn. */
     final ArrayDeque<SocketLink> dueLinks = new ArrayDeque<>();
 
+    /** Whether what is sent now is to leave in the middle of the turn, and the links that have been given such frames. */
+    boolean isHurrying;
+
+    final ArrayDeque<SocketLink> hurriedLinks = new ArrayDeque<>();
+
     final KnownNames names;
 
     /** Where the nodes that are connected to us have dialled from, by the addresses that they advertise. */

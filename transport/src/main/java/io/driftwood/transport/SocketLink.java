@@ -33,7 +33,8 @@ abstract class SocketLink implements Link {
     @Override
     public boolean send(byte[] frame, int offset, int length) {
         boolean isQueued = queue(frame, offset, length);
-        if (isQueued) needsAttention();
+        if (isQueued && context.isHurrying && connection != null) context.hurriedLinks.add(this);
+        else if (isQueued) needsAttention();
         return isQueued;
     }
 
@@ -83,6 +84,11 @@ abstract class SocketLink implements Link {
         listed = false;
         if (connection != null) connection.write(sendBuffer);
         else connect();
+    }
+
+    /** A link that is listed twice finds nothing to write the second time. */
+    final void writeNow() {
+        if (connection != null) connection.write(sendBuffer);
     }
 
     void opened(LinkConnection opened) {

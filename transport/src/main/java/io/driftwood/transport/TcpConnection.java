@@ -123,8 +123,9 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements FrameD
         try {
             context.counters.packetsReceived++;
             context.counters.bytesReceived += buffer.readableBytes();
-            context.reads.spend(source(), buffer.readableBytes());
             heardNs = context.loop.beginTurn();
+            context.reads.spend(source(), buffer.readableBytes(), heardNs);
+            context.loop.reap(heardNs);
             sawFrame = false;
             while (buffer.isReadable() && !closed) {
                 int count = Math.min(buffer.readableBytes(), context.scratch.length);
@@ -177,9 +178,10 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements FrameD
             context.complain("dropped a frame from " + client + ": its frames are taking too long");
             return;
         }
-        long startNs = System.nanoTime();
         context.loop.receive(client, frame);
-        context.reads.clientFrameTook(System.nanoTime() - startNs);
+        long nowNs = System.nanoTime();
+        context.reads.clientFrameEnded(nowNs);
+        context.loop.reap(nowNs);
     }
 
     @Override

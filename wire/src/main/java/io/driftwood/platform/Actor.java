@@ -19,4 +19,10 @@ public interface Actor {
 
     /** Sends what the turn has batched and does a slice of background work. True asks for another turn at once. */
     boolean endTurn();
+
+    /**
+     * Called in the middle of a turn, by {@link Loop#reap}, to keep the log going. It must leave alone whatever the turn may be
+     * working on. What it sends leaves at once.
+     */
+    default void afterReap() {}
 }

@@ -53,4 +53,12 @@ public interface Loop {
 
     /** Sends what is queued on links now, instead of at the end of this turn. What follows goes in the next turn. */
     default void sendNow() {}
+
+    /**
+     * Marks a point between two pieces of a turn's work, such as two frames or two entries. If the turn is getting long, the
+     * log's writes that have ended complete here, and {@link Actor#afterReap} runs. So a commit need not wait for the turn's end.
+     *
+     * @param nowNs what {@link #nanoTime} has just said
+     */
+    default void reap(long nowNs) {}
 }

@@ -1,0 +1,43 @@
+package io.driftwood.transport;
+
+import io.driftwood.platform.Actor;
+
+/** Takes the completions of a loop's own writes to the disk: when they are signalled, after each turn's input, and within a long turn. */
+final class Reaper {
+    /** A quick disk's sync takes about this long, and a shorter turn is better left in one piece. */
+    private static final long EVERY_NS = 100_000;
+
+    private final Sockets sockets;
+    private Runnable task = () -> {};
+    private long reapedNs;
+
+    Reaper(Sockets sockets) {
+        this.sockets = sockets;
+    }
+
+    /** See {@link EventLoop#watch}. */
+    boolean watch(MovableIoLoop io, int eventFd, Runnable completer) {
+        if (!EventFdHandle.register(io, eventFd, sockets.context.loop, completer)) return false;
+        task = completer;
+        return true;
+    }
+
+    void turnBegan(long nowNs) {
+        reapedNs = nowNs;
+    }
+
+    void takeCompletions() {
+        task.run();
+    }
+
+    /** See {@link io.driftwood.platform.Loop#reap}. */
+    void midTurn(Actor actor, long nowNs) {
+        if (nowNs - reapedNs < EVERY_NS) return;
+        reapedNs = nowNs;
+        task.run();
+        sockets.context.isHurrying = true;
+        actor.afterReap();
+        sockets.context.isHurrying = false;
+        sockets.writeHurried(nowNs);
+    }
+}
