@@ -3,10 +3,13 @@ package io.driftwood.raft;
 import static io.driftwood.wire.Invariants.check;
 
 import io.driftwood.platform.Loop;
+import io.driftwood.raft.log.EntryCache;
 import io.driftwood.storage.Packed;
 import io.driftwood.storage.Packer;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -36,26 +39,37 @@ final class AsyncApplier {
     /** The machine then goes back to the loop. Were that after each step, a loop with long turns would starve its followers. */
     private static final long SLICE_NS = 20 * STEP_NS;
 
+    private static final int MAX_IDLE_BYTES = 1 << 20;
+
     private final Loop loop;
     private final StateMachine machine;
     private final BooleanSupplier mustWait;
-    private final Reader all = new Reader();
-    private final Packed entry = new Packed();
+    private final EntryCache cache;
+
+    /** The other thread reads recent entries where they lie, in the cache. */
+    private final EntryCache.Loan loan;
+
+    /** The first {@link #count} are in use. */
+    private final List<Packed> pieces = new ArrayList<>();
+
     private final Packer packer = new Packer();
     private final BooleanSupplier giveStep = this::giveStep;
     private final Runnable sliceEnded = this::sliceEnded;
     private Taker taker = (_, _) -> true;
     private Runnable afterwards = () -> {};
     private Runnable applied = () -> {};
-    private Writer entries = new Writer();
-    private int takenBytes;
+    private Writer copies = new Writer();
+    private int count;
+    private int taken;
     private long sliceEndsNs;
     private State state = State.IDLE;
 
     /** Set as a slice ends, which the loop may hear of much later, or never if the node is stopping. */
     private volatile boolean isSliceOver;
 
-    AsyncApplier(Loop loop, StateMachine machine, BooleanSupplier mustWait) {
+    AsyncApplier(Loop loop, EntryCache cache, StateMachine machine, BooleanSupplier mustWait) {
+        this.cache = cache;
+        loan = cache.newLoan();
         this.mustWait = mustWait;
         this.loop = loop;
         this.machine = machine;
@@ -75,12 +89,23 @@ final class AsyncApplier {
         offloadSlice();
     }
 
-    void add(Packed piece) {
-        piece.write(entries);
+    /** @param position where in the cache the piece is, if that is where it is from */
+    void add(Packed piece, long position) {
+        if (count == pieces.size()) pieces.add(new Packed());
+        Packed added = pieces.get(count++).wrap(piece);
+        if (cache.isRecent(position)) loan.keep(position);
+        else copy(added);
     }
 
-    int bytes() {
-        return entries.length();
+    /** If the buffer grows, earlier copies stay good in the array that they have. */
+    private void copy(Packed piece) {
+        int at = copies.length();
+        copies.raw(piece.array(), piece.offset(), piece.storedBytes());
+        piece.wrap(copies.array(), at, piece.storedBytes(), piece.unpackedBytes());
+    }
+
+    int copiedBytes() {
+        return copies.length();
     }
 
     /**
@@ -92,7 +117,7 @@ final class AsyncApplier {
     void start(Taker taker, Runnable afterwards, Runnable applied) {
         check(state == State.IDLE, "a state machine is on one thread at a time");
         state = State.APPLYING;
-        takenBytes = 0;
+        taken = 0;
         this.taker = taker;
         this.afterwards = afterwards;
         this.applied = applied;
@@ -107,22 +132,27 @@ final class AsyncApplier {
 
     private void sliceEnded() {
         if (state == State.CLOSING) {
+            loan.end();
             machine.close();
-        } else if (state == State.APPLYING && takenBytes < entries.length()) {
+        } else if (state == State.APPLYING && taken < count) {
+            // The rest may take long, and the node's other groups need the cache.
+            for (Packed rest : pieces.subList(taken, count)) if (rest.array() == cache.array()) copy(rest);
+            loan.end();
             state = State.WAITING;
             resume();
         } else if (state == State.APPLYING) {
             state = State.IDLE;
-            entries = entries.length() > 1 << 20 ? new Writer() : entries.truncate(0);
+            loan.end();
+            while (count > 0) pieces.get(--count).plain(cache.array(), 0, 0);
+            copies.reset(MAX_IDLE_BYTES);
             applied.run();
         }
     }
 
     private boolean giveStep() {
         long deadlineNs = loop.nanoTime() + STEP_NS;
-        all.wrap(entries.array(), takenBytes, entries.length() - takenBytes);
-        while (all.hasMore() && taker.take(packer.unpack(entry.read(all)), deadlineNs)) takenBytes = all.position();
-        if (takenBytes == entries.length()) afterwards.run();
+        while (taken < count && taker.take(packer.unpack(pieces.get(taken)), deadlineNs)) taken++;
+        if (taken == count) afterwards.run();
         else if (loop.nanoTime() - sliceEndsNs < 0) return true;
         isSliceOver = true;
         return false;
@@ -131,6 +161,8 @@ final class AsyncApplier {
     /** Freeing the machine's memory under the other thread would crash the process. */
     void closeMachine() {
         state = isApplying() && !isSliceOver ? State.CLOSING : State.CLOSED;
-        if (state == State.CLOSED) machine.close();
+        if (state == State.CLOSING) return;
+        loan.end();
+        machine.close();
     }
 }

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.platform.Loop;
+import io.driftwood.raft.log.EntryCache;
 import io.driftwood.storage.Packed;
 import io.driftwood.wire.Reader;
 import java.util.ArrayDeque;
@@ -21,6 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class AsyncApplierTest implements Loop {
     private final ArrayDeque<Runnable> steps = new ArrayDeque<>();
     private final List<String> events = new ArrayList<>();
+    private final EntryCache cache = new EntryCache(8);
     private boolean mustWait;
     private long nowNs;
     private long takeNs = 20_000_000;
@@ -57,6 +59,24 @@ class AsyncApplierTest implements Loop {
         assertEquals(List.of("slow", "other", "slow", "slow", "slow is done"), events);
     }
 
+    @Test
+    void theCacheKeepsWhatTheOtherThreadReadsButForOneSliceOnly() {
+        AsyncApplier slow = start("slow", 2);
+        assertFalse(overwritesCache());
+        mustWait = true;
+        while (!steps.isEmpty()) steps.remove().run();
+        assertTrue(overwritesCache());
+        mustWait = false;
+        slow.resume();
+        while (!steps.isEmpty()) steps.remove().run();
+        assertEquals(List.of("slow", "slow", "slow is done"), events);
+    }
+
+    private boolean overwritesCache() {
+        for (int i = 0; i < 8; i++) if (cache.put(new byte[1], 0, 1) == EntryCache.NOWHERE) return false;
+        return true;
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aMachineThatIsClosedIsGivenNoMore(boolean sliceIsOver) {
@@ -65,11 +85,13 @@ class AsyncApplierTest implements Loop {
         slow.closeMachine();
         while (!steps.isEmpty()) steps.remove().run();
         assertEquals(List.of("slow", "closed"), events);
+        assertTrue(overwritesCache());
     }
 
     private AsyncApplier start(String name, int slices) {
-        AsyncApplier applier = new AsyncApplier(this, new Machine(), () -> mustWait);
-        applier.add(new Packed().plain(new byte[] {7}, 0, 1));
+        AsyncApplier applier = new AsyncApplier(this, cache, new Machine(), () -> mustWait);
+        long position = cache.put(new byte[] {7}, 0, 1);
+        applier.add(new Packed().plain(cache.array(), cache.offset(position), 1), position);
         AsyncApplier.Taker taker = (entry, _) -> {
             assertEquals(7, entry.u8());
             events.add(name);

@@ -1,5 +1,8 @@
 package io.driftwood.raft.log;
 
+import java.util.ArrayList;
+import java.util.List;
+
 /**
  * The latest entries of all a node's groups, in one ring, so that the log takes a fixed amount of the Java heap and
  * makes no garbage. What has fallen out of it is read back from the disk.
@@ -9,7 +12,24 @@ public final class EntryCache {
 
     private final byte[] ring;
     private long end;
-    private long lent = NOWHERE;
+    private final List<Loan> loans = new ArrayList<>();
+
+    /** Keeps entries from being overwritten while they are being read. Meanwhile the cache may have to turn new ones away. */
+    public final class Loan {
+        private long position = NOWHERE;
+
+        /** Keeps the entry there, if it still is, and all after it. */
+        public void keep(long from) {
+            if (!holds(from)) return;
+            if (position == NOWHERE) loans.add(this);
+            position = position == NOWHERE ? from : Math.min(position, from);
+        }
+
+        public void end() {
+            if (position != NOWHERE) loans.remove(this);
+            position = NOWHERE;
+        }
+    }
 
     public EntryCache(int bytes) {
         ring = new byte[bytes];
@@ -20,8 +40,7 @@ public final class EntryCache {
         if (length > ring.length / 2) return NOWHERE;
         int room = ring.length - offset(end);
         long at = length > room ? end + room : end;
-        // A state machine may propose while it is reading an entry from here.
-        if (lent != NOWHERE && at + length > lent + ring.length) return NOWHERE;
+        for (int i = 0; i < loans.size(); i++) if (at + length > loans.get(i).position + ring.length) return NOWHERE;
         System.arraycopy(bytes, offset, ring, offset(at), length);
         end = at + length;
         return at;
@@ -31,9 +50,13 @@ public final class EntryCache {
         return position != NOWHERE && position >= end - ring.length;
     }
 
-    /** Keeps an entry from being overwritten, until the next call. */
-    public void lend(long position) {
-        lent = holds(position) ? position : NOWHERE;
+    /** Whether it is in the newer half, so that to keep it for a while turns nothing away. */
+    public boolean isRecent(long position) {
+        return position != NOWHERE && position >= end - ring.length / 2;
+    }
+
+    public Loan newLoan() {
+        return new Loan();
     }
 
     public byte[] array() {
