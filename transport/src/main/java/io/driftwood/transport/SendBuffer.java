@@ -2,7 +2,6 @@ package io.driftwood.transport;
 
 import io.driftwood.wire.Bytes;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import java.util.ArrayDeque;
 
@@ -15,9 +14,8 @@ final class SendBuffer {
     private static final int MAX_BYTES = 17 << 20;
 
     private static final int MIN_CHUNK_BYTES = 256;
-    private static final int MAX_CHUNK_BYTES = 32 << 10;
 
-    private final ByteBufAllocator allocator;
+    private final SendChunks source;
     private final BufferCharge charge;
     private final ArrayDeque<ByteBuf> chunks = new ArrayDeque<>(2);
     private final byte[] prefix = new byte[4];
@@ -29,8 +27,8 @@ final class SendBuffer {
 
     private long handedOverBytes;
 
-    SendBuffer(ByteBufAllocator allocator, BufferCharge charge) {
-        this.allocator = allocator;
+    SendBuffer(SendChunks source, BufferCharge charge) {
+        this.source = source;
         this.charge = charge;
     }
 
@@ -49,17 +47,17 @@ final class SendBuffer {
         charge.hold(bytes + unwrittenBytes);
     }
 
-    private void append(byte[] source, int offset, int length, int comingBytes) {
+    private void append(byte[] from, int offset, int length, int comingBytes) {
         for (int done = 0; done < length; ) {
             ByteBuf tail = chunks.peekLast();
             if (tail == null || !tail.isWritable()) {
                 // Guess that this turn will send what the last did, so that one chunk usually does.
                 int wanted = Math.max(Math.max(comingBytes, MIN_CHUNK_BYTES), Math.max(bytes, 2 * lastWriteBytes));
-                tail = allocator.directBuffer(Math.min(wanted, MAX_CHUNK_BYTES));
+                tail = source.take(wanted);
                 chunks.add(tail);
             }
             int count = Math.min(length - done, tail.writableBytes());
-            tail.writeBytes(source, offset + done, count);
+            tail.writeBytes(from, offset + done, count);
             done += count;
         }
         bytes += length;

@@ -31,6 +31,7 @@ final class SocketContext {
     final Traffic.TrafficCounters counters = new Traffic.TrafficCounters();
     final DeferredSocketOps deferred = new DeferredSocketOps(System::nanoTime);
     final ReadBudget reads = new ReadBudget(POOL);
+    final SendChunks chunks = new SendChunks(POOL);
     final byte[] scratch = new byte[ReadBudget.READ_BYTES];
     final Reader reader = new Reader();
     /** For the arithmetic of TLS handshakes, and for reading a token again. A link has at most one task here, and {@link Admission} bounds the rest. */
@@ -95,5 +96,6 @@ final class SocketContext {
         Threads.awaitEnd(helpers);
         names.close();
         reads.close();
+        chunks.close();
     }
 }

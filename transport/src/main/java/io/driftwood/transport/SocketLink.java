@@ -27,7 +27,7 @@ abstract class SocketLink implements Link {
     SocketLink(SocketContext context, Role peer) {
         this.context = context;
         Account account = context.memory.open(peer == Role.NODE ? Use.NODE_OUTPUT : Use.CLIENT_OUTPUT);
-        this.sendBuffer = new SendBuffer(context.allocator, new BufferCharge(account, peer));
+        this.sendBuffer = new SendBuffer(context.chunks, new BufferCharge(account, peer));
     }
 
     @Override
