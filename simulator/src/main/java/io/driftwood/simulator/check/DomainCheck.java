@@ -45,16 +45,34 @@ public final class DomainCheck {
     public Runnable started(ServerNode node, Site site) {
         Map<Integer, Demand> demands = new HashMap<>();
         // A member can acknowledge entries before its node's map has its group.
-        return () -> node.logs().forEach(log -> log.groups().forEach(group -> look(node, site, group.id(), demands)));
+        return () -> {
+            noteSynced(node, site);
+            node.logs().forEach(log -> log.groups().forEach(group -> look(node, site, group.id(), demands)));
+        };
+    }
+
+    /** Call it also in the middle of a turn, wherever an acknowledgement may leave. */
+    public void noteSynced(ServerNode node, Site site) {
+        node.logs()
+                .forEach(log -> log.groups().forEach(group -> {
+                    Replication members = node.replication(group.id());
+                    if (members != null && members.group(group.id()) != null)
+                        ends(node, group.id())
+                                .merge(
+                                        site,
+                                        members.synced(group.id()),
+                                        (one, other) -> covers(one, other) ? one : other);
+                }));
+    }
+
+    private Map<Site, EntryId> ends(ServerNode node, int group) {
+        return synced.computeIfAbsent(new GroupOf(node.map().cluster(), group), _ -> new HashMap<>());
     }
 
     private void look(ServerNode node, Site site, int id, Map<Integer, Demand> demands) {
         Replication members = node.replication(id);
         Group group = members == null ? null : members.group(id);
         if (members == null || group == null) return;
-        Map<Site, EntryId> ends = synced.computeIfAbsent(new GroupOf(node.map().cluster(), id), _ -> new HashMap<>());
-        ends.merge(site, members.synced(id), (one, other) -> covers(one, other) ? one : other);
-
         GroupPlacement placement = members.placement(id);
         if (placement == null) {
             if (group.isLeading()) world.fail("a leader serves with no placement", site + ", group " + id);
@@ -69,7 +87,7 @@ public final class DomainCheck {
             demand = new Demand(placement, levels, sinceIndex);
             demands.put(id, demand);
         }
-        if (group.isLeading()) judge(Objects.requireNonNull(members.status(id)), demand, ends, site);
+        if (group.isLeading()) judge(Objects.requireNonNull(members.status(id)), demand, ends(node, id), site);
     }
 
     private void judge(MemberStatus leader, Demand demand, Map<Site, EntryId> ends, Site site) {

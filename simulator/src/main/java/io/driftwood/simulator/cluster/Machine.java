@@ -91,7 +91,9 @@ public final class Machine {
                 started.logs(),
                 disk,
                 cluster.tuning.storage().diskBytes());
-        Runnable domains = cluster.domains == null ? () -> {} : cluster.domains.check.started(started, settings.site());
+        SharedDomains shared = cluster.domains;
+        if (shared != null) loop.afterReap(() -> shared.check.noteSynced(started, settings.site()));
+        Runnable domains = shared == null ? () -> {} : shared.check.started(started, settings.site());
         afterTurn = () -> {
             if (!isChecked) {
                 cluster.observe(started);
