@@ -20,6 +20,7 @@ public final class PlanningOptions {
         INDEXED,
         CHOOSING,
         OPTIMISER,
+        SEARCHING,
         GROWING;
 
         @Override
@@ -37,6 +38,9 @@ public final class PlanningOptions {
     @Option(names = "--voyages", paramLabel = "N", description = "How many there are.")
     int voyages = 2000;
 
+    @Option(names = "--covering", description = "Builds covering indexes, and not key-only ones.")
+    boolean isCovering;
+
     @Option(names = "--zipf", paramLabel = "S", description = "The skew of orders, such as 0.99. 0 is uniform.")
     double zipf;
 
@@ -50,7 +54,7 @@ public final class PlanningOptions {
             description = "How many call at once, for indexed and choosing. Each number is timed.")
     List<Integer> callers = List.of(256);
 
-    @Option(names = "--rate", paramLabel = "R", description = "Replans a second, for optimiser and growing.")
+    @Option(names = "--rate", paramLabel = "R", description = "Replans a second, for optimiser, searching and growing.")
     double rate = 1000;
 
     @Option(names = "--seconds", paramLabel = "S", description = "How long to measure each load.")

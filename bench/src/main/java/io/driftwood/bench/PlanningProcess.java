@@ -61,6 +61,7 @@ public final class PlanningProcess {
                     .formatted(options.orders, cluster.status().shards().size(), options.seed));
             PlanningService.load(heap, NAME, run.data.voyages(), run.data.orders(), run.data::order);
             run.say("Building the indexes.");
+            if (options.isCovering) PlanningService.buildCoveringIndexes(heap, NAME);
             try (PlanningService service = open(heap)) {
                 measure(new HeapPlanning(heap, service, this::nodesCpuS));
             }
@@ -90,6 +91,13 @@ public final class PlanningProcess {
                 case INDEXED, CHOOSING -> run.closedLoops(load, job);
                 case OPTIMISER ->
                     run.note(job, load.besideOptimiser(store, options.rate, Duration.ofSeconds(options.seconds)));
+                case SEARCHING -> {
+                    for (boolean inTransaction : List.of(false, true))
+                        run.note(
+                                job,
+                                load.besideSearches(
+                                        store, inTransaction, options.rate, Duration.ofSeconds(options.seconds)));
+                }
                 case GROWING -> run.note(job, grow(load));
             }
             cluster.checkAlive();

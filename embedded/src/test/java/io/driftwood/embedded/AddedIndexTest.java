@@ -118,7 +118,7 @@ class AddedIndexTest {
     @Test
     void oneThatAnEarlierReleaseLeftHalfBuiltIsBuiltAfresh(Driftwood heap) {
         Schema schema = Schema.declare(heap, Crate.class);
-        try (var map = HeapMap.create(schema, Integer.class, Crate.class, BY_WEIGHT);
+        try (var map = HeapMap.create(schema, Integer.class, Crate.class, BY_WEIGHT.covering());
                 TypedScope scope = schema.in(heap.scope(PATIENCE))) {
             for (int key = 0; key < 3; key++) map.put(scope, key, new Crate(0, key));
             scope.update(tx -> {

@@ -33,6 +33,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** B10. The cluster has had a loss. Which nodes a loss takes back is chance, so each test takes one back by hand. */
 @Timeout(180)
@@ -60,7 +62,7 @@ class DamagedMapTest {
 
     @BeforeEach
     void nameTheMap(TestInfo test) {
-        name = test.getDisplayName();
+        name = test.getTestMethod().orElseThrow().getName() + test.getDisplayName();
     }
 
     @AfterAll
@@ -147,10 +149,12 @@ class DamagedMapTest {
         assertEquals(0, brokenParts(writer));
     }
 
-    @Test
-    void anIndexDoesNotFindAKeyThatWasRemovedSince() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anIndexDoesNotFindAKeyThatWasRemovedSince(boolean isCovering) {
         Program program = new Program();
-        var map = HeapSortedMap.open(program.schema, name, Long.class, Value.class, BY_TENS);
+        var map = HeapSortedMap.open(
+                program.schema, name, Long.class, Value.class, isCovering ? BY_TENS.covering() : BY_TENS);
         View before = program.root();
         map.put(program.scope, 1L, new Value(1));
         program.takeBack(before);
@@ -160,16 +164,19 @@ class DamagedMapTest {
                 () -> map.find(program.scope, BY_TENS, 0L).toList());
     }
 
-    @Test
-    void anIndexThatLostAnEntryIsNotBlamedOnItsFunctionAlone() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anIndexThatLostAnEntryIsNotBlamedOnItsFunctionAlone(boolean isCovering) {
         Program program = new Program();
-        var map = HeapSortedMap.open(program.schema, name, Long.class, Value.class, BY_TENS);
+        var map = HeapSortedMap.open(
+                program.schema, name, Long.class, Value.class, isCovering ? BY_TENS.covering() : BY_TENS);
         map.put(program.scope, 1L, new Value(1));
         View before = program.root();
         map.remove(program.scope, 1L);
         program.takeBack(before);
         program.raw.setLong(before.ref(), 0, before.getLong(0));
-        var damage = assertThrows(DamagedException.class, () -> map.put(program.scope, 1L, new Value(2)));
+        var damage =
+                assertThrows(DamagedException.class, () -> map.put(program.scope, 1L, new Value(isCovering ? 2 : 20)));
         assertFalse(damage.mayHaveTakenEffect());
 
         map.dropIndex("tens");
@@ -178,11 +185,13 @@ class DamagedMapTest {
         mended.put(program.scope, 1L, new Value(2));
     }
 
-    @Test
-    void aChangeDuringASearchIsNotTakenForDamage() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aChangeDuringASearchIsNotTakenForDamage(boolean isCovering) {
         Program program = new Program();
         TypedScope scope = program.scope;
-        var map = HeapSortedMap.open(program.schema, name, Long.class, Value.class, BY_TENS);
+        var map = HeapSortedMap.open(
+                program.schema, name, Long.class, Value.class, isCovering ? BY_TENS.covering() : BY_TENS);
         for (long key = 0; key < 3; key++) map.put(scope, key, new Value(key));
         Iterator<HeapEntry<Long, Value>> found = map.find(scope, BY_TENS, 0L).iterator();
         assertEquals(0, found.next().key());

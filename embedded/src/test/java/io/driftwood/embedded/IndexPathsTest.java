@@ -191,15 +191,21 @@ class IndexPathsTest extends IndexCase {
                 Index.of("a", String.class, Voyage::port),
                 Index.on("b", String.class, "legs[].from | first.to"),
                 Index.derived("c", String.class, Voyage::port),
-                Index.ofEach("d", String.class, Voyage::ships));
+                Index.ofEach("d", String.class, Voyage::ships),
+                Index.of("e", String.class, Voyage::port).covering(),
+                Index.derived("f", String.class, Voyage::port).covering(),
+                Index.ofEach("g", String.class, Voyage::ships).covering());
         var header = program.scope().raw().read(program.map().ref());
         assertEquals(
                 List.of(
-                        "a from port by String",
-                        "b from values:legs[].from|first.to by String",
-                        "c from values:=port by String",
-                        "d from values:ship\\.name[] by String"),
-                IntStream.rangeClosed(1, 4).mapToObj(header::getString).toList());
+                        "a from keys:port by String",
+                        "b from keys:legs[].from|first.to by String",
+                        "c from keys:=port by String",
+                        "d from keys:ship\\.name[] by String",
+                        "e from port by String",
+                        "f from values:=port by String",
+                        "g from values:ship\\.name[] by String"),
+                IntStream.rangeClosed(1, 7).mapToObj(header::getString).toList());
     }
 
     @Test

@@ -87,9 +87,11 @@ class IndexedSiblingsTest extends IndexCase {
 
     @Test
     void aMutableOneThatAnEarlierReleaseLetInCanBeRemovedAfterItHasChanged() {
+        shipments.map().dropIndex("berth");
+        open(Shipment.class, BY_BERTH.covering());
         all.scope().update(tx -> {
             Ref changed = tx.create(new Booking(8)).ref();
-            for (int tree = 0; tree < 2; tree++) {
+            for (int tree : new int[] {0, 2}) {
                 View leaf =
                         tx.raw().read(requireNonNull(tx.raw().getRef(all.map().ref(), tree)));
                 tx.raw().putEntry(leaf.ref(), leaf.getBytes(1), 64, changed);

@@ -36,7 +36,7 @@ class LegacyIndexTest extends IndexCase {
 
     /** The program that it gives has learnt the index before its line was changed, and so goes on keeping and searching it. */
     private Program<Order> withLegacyIndex(String line) {
-        Program<Order> running = open(Order.class, BY_VOYAGE);
+        Program<Order> running = open(Order.class, BY_VOYAGE.covering());
         running.map()
                 .load(IntStream.range(0, ORDERS).mapToObj(i -> Map.entry("k" + i, new Order(List.of(i), 1))), _ -> {});
         running.redeclare(line);
@@ -70,7 +70,7 @@ class LegacyIndexTest extends IndexCase {
         Program<Order> unaware = open(Order.class);
         open(Order.class, BY_VOYAGE);
         Program<Order> program = open(Order.class, BY_VOYAGE);
-        assertEquals(List.of("voyage from values:voyages[] by Integer"), indexesOf(program));
+        assertEquals(List.of("voyage from keys:voyages[] by Integer"), indexesOf(program));
         assertEquals(3, program.scope().raw().read(program.map().ref()).refCount());
         unaware.put("k1", new Order(List.of(2), 1));
         running.remove("k2");
@@ -84,7 +84,7 @@ class LegacyIndexTest extends IndexCase {
         Index<Order, Long> byWeight = Index.derived("voyage", Long.class, Order::weight);
         Program<Order> program = open(Order.class, byWeight);
         assertEquals(ORDERS, program.find(byWeight, 1L).size());
-        assertEquals(List.of("voyage from values:=weight by Long"), indexesOf(program));
+        assertEquals(List.of("voyage from keys:=weight by Long"), indexesOf(program));
     }
 
     @Test

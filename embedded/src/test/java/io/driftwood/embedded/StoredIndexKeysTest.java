@@ -176,7 +176,8 @@ class StoredIndexKeysTest extends IndexCase {
                 DeclarationException.class, () -> open(Coded.class, Index.of("id", UUID.class, Coded::id)));
         assertTrue(String.valueOf(refusal.getMessage()).contains("only a Codec can read"), refusal::getMessage);
         Coded coded = new Coded(new UUID(3, 4), "note");
-        Program<Coded> earlier = open(Coded.class, Index.on("id", String.class, "note"));
+        Program<Coded> earlier = open(
+                Coded.class, Index.<Coded, String>on("id", String.class, "note").covering());
         earlier.put("a", coded);
         earlier.redeclare("id from id by UUID");
         Program<Coded> program = open(Coded.class);

@@ -5,9 +5,11 @@ import io.driftwood.client.ExpectationException;
 import io.driftwood.client.OutOfBoundsException;
 import io.driftwood.client.OutcomeUnknownException;
 import io.driftwood.client.RefusedException;
+import io.driftwood.client.typed.Context;
 import io.driftwood.client.typed.TypedScope;
 import io.driftwood.client.typed.TypedTransaction;
 import io.driftwood.freight.Retry;
+import io.driftwood.freight.service.CustomerOrder;
 import io.driftwood.freight.service.DeclinedException;
 import io.driftwood.freight.service.OrderTerms;
 import io.driftwood.freight.service.PlanningService;
@@ -32,6 +34,20 @@ public record HeapPlanning(Driftwood heap, PlanningService service, DoubleSuppli
     /** See {@link PlanningService#optimise}. It blocks. */
     public Ending optimise(List<String> orders, int moves, Runnable think) {
         return transact(tx -> service.optimise(tx, orders, moves, think));
+    }
+
+    /** What it finds stands for what is stored. It blocks. */
+    Ending search(String customer, boolean inTransaction) {
+        Function<Context, List<OrderTerms>> search = in -> service.orders()
+                .find(in, CustomerOrder.BY_CUSTOMER, customer)
+                .map(entry -> entry.value().terms())
+                .toList();
+        if (inTransaction) return transact(search::apply);
+        try (TypedScope scope = service.scope()) {
+            return new Ending(Verdict.COMMITTED, 1, search.apply(scope));
+        } catch (RefusedException e) {
+            return new Ending(Verdict.MISSED, 1, List.of());
+        }
     }
 
     private Ending transact(Function<TypedTransaction, List<OrderTerms>> body) {

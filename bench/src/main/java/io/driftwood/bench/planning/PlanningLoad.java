@@ -3,11 +3,13 @@ package io.driftwood.bench.planning;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.driftwood.bench.planning.PlanningStore.Ending;
 import io.driftwood.bench.planning.PlanningStore.Verdict;
+import io.driftwood.freight.Parallel;
 import io.driftwood.freight.WrongAnswerException;
 import io.driftwood.freight.service.OrderTerms;
 import io.driftwood.freight.service.PlanningService;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
@@ -15,6 +17,8 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Puts loads on a store, one at a time, and tells the audit of every commit. Each ends with no call in flight. */
@@ -22,6 +26,7 @@ public final class PlanningLoad {
     private static final int CHECKED_CHOICES = 50;
     private static final int OPTIMISER_READS = 50;
     private static final int OPTIMISER_WRITES = 10;
+    private static final int SEARCHERS = 16;
     private static final Duration OPTIMISER_THINKS = Duration.ofSeconds(1);
 
     private final PlanningStore store;
@@ -135,6 +140,31 @@ public final class PlanningLoad {
                 .put("optimiser_attempts", calls.attempts())
                 .put("optimiser_commits", calls.count(Verdict.COMMITTED))
                 .put("optimiser_share", CallTally.ratio(calls.count(Verdict.COMMITTED), calls.calls()));
+    }
+
+    /** The figures are those of a few callers, who each list one customer's orders after another beside the replans. */
+    public ObjectNode besideSearches(HeapPlanning searched, boolean inTransaction, double ratePerS, Duration length) {
+        Map<String, Long> orderCounts = IntStream.range(0, data.orders())
+                .mapToObj(data::order)
+                .collect(Collectors.groupingBy(OrderTerms::customer, Collectors.counting()));
+        CallTally searches = new CallTally(store);
+        long endNs = System.nanoTime() + length.toNanos();
+        ObjectNode replans = openLoop(
+                ratePerS,
+                () -> Parallel.forEach(SEARCHERS, SEARCHERS, _ -> {
+                    for (long beganNs; (beganNs = System.nanoTime()) - endNs < 0; ) {
+                        String customer = PlanningData.customer(
+                                ThreadLocalRandom.current().nextInt(PlanningData.CUSTOMERS));
+                        Ending ending = searched.search(customer, inTransaction);
+                        searches.add(ending, System.nanoTime() - beganNs);
+                        boolean isRight = ending.stored().size() == orderCounts.getOrDefault(customer, 0L)
+                                && ending.stored().stream()
+                                        .allMatch(order -> order.customer().equals(customer));
+                        if (ending.verdict() == Verdict.COMMITTED && !isRight)
+                            throw new WrongAnswerException("a search has found other orders than those of " + customer);
+                    }
+                }));
+        return searches.figures().put("in_transaction", inTransaction).set("replan_p99_ms", replans.get("p99_ms"));
     }
 
     private void replan(int candidates, Consumer<Ending> then) {

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>B1. At each level exactly one node covers a key, and its fences say so. So a call goes straight to the node
  *       that the program remembers, and no transaction validates the way there.
  *   <li>B2. Fences change only in a transaction, which changes the parent too, and retires any node that it unlinks.
- *   <li>B3. Who finds a node full only removes from it. So however busy a key is, its leaf keeps still for the {@link Splitter}.
+ *   <li>B3. Who finds a node full only removes from it, and who guesses (B12) stops when it overflows. So however busy a key is, its leaf keeps still for the {@link Splitter}.
  *   <li>B4. The root stays the same object, and its level never falls.
  * </ul>
  */
@@ -147,6 +147,11 @@ final class BTree implements AutoCloseable {
                     else holder.close();
                 })
                 .thenCompose(parent -> route(source, key));
+    }
+
+    /** Whether this program would still send a key to that leaf. */
+    boolean leadsTo(byte[] key, Ref leaf) {
+        return rootLevel.get() == 0 ? leaf.equals(root) : cache.leadsTo(Keys.raised(key), leaf);
     }
 
     private CompletableFuture<?> forget(Source source, byte[] key, Ref node) {

@@ -48,6 +48,11 @@ final class BranchCache implements AutoCloseable {
         }
     }
 
+    boolean leadsTo(byte[] key, Ref child) {
+        Branch branch = covering(key);
+        return branch != null && branch.children[branch.childFor(key)].equals(child);
+    }
+
     private @Nullable Branch covering(byte[] key) {
         Map.Entry<byte[], Branch> floor = branches.floorEntry(key);
         return floor != null && Keys.isBelow(key, floor.getValue().high) ? floor.getValue() : null;

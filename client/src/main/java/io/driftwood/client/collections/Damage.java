@@ -6,8 +6,10 @@ import io.driftwood.client.Ref;
 import io.driftwood.client.View;
 import io.driftwood.client.typed.Context;
 import io.driftwood.client.typed.TypedScope;
+import io.driftwood.client.typed.TypedTransaction;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,12 +56,15 @@ final class Damage {
 
     /** Fails if an index has an entry that its map has not, since no write to the map would ever remove that. */
     static void ruleOutInIndex(BTree map, BTree index, Source reader, byte[] key) {
-        try (TypedScope scope = map.scopeFor(reader)) {
+        ruleOutInIndex(index, reader, key, (tx, indexed) -> Objects.equals(indexed, valueOf(map, tx, Index.keyInMap(key))));
+    }
+
+    /** @param isInMap is given what the entry points to */
+    static void ruleOutInIndex(BTree index, Source reader, byte[] key, BiPredicate<TypedTransaction, Ref> isInMap) {
+        try (TypedScope scope = index.scopeFor(reader)) {
             scope.update(tx -> {
                 Ref indexed = valueOf(index, tx, key);
-                if (indexed != null
-                        && !index.isTombstone(indexed)
-                        && !Objects.equals(indexed, valueOf(map, tx, Index.keyInMap(key))))
+                if (indexed != null && !index.isTombstone(indexed) && !isInMap.test(tx, indexed))
                     throw found("this index of the map");
             });
         }

@@ -27,18 +27,24 @@ public final class Index<V, I> {
     final KeyCodec<I> codec;
     final KeyPath path;
     final boolean isDerived;
+    final boolean isCovering;
 
     /** A reference to a record's accessor. It is serializable only because that lets its name be found, and it is never called. */
     @FunctionalInterface
     public interface Key<V, I extends @Nullable Object> extends Function<V, I>, Serializable {}
 
     private Index(String name, Class<I> keyType, KeyPath path, boolean isDerived) {
+        this(name, keyType, path, isDerived, false);
+    }
+
+    private Index(String name, Class<I> keyType, KeyPath path, boolean isDerived, boolean isCovering) {
         if (!name.matches("[\\w.$/-]{1,100}"))
             throw new DeclarationException("the name '" + name + "' must be 1 to 100 letters, digits and _.$/-");
         this.name = name;
         this.codec = KeyCodec.forIndex(keyType);
         this.path = path;
         this.isDerived = isDerived;
+        this.isCovering = isCovering;
     }
 
     /** The key is a component. */
@@ -79,6 +85,14 @@ public final class Index<V, I> {
         Index<V, I> index = on(name, keyType, component);
         if (index.path.component() != null) return index.asDerived();
         throw new DeclarationException("the derived index " + name + " must be on one component, not on " + component);
+    }
+
+    /**
+     * The same, with entries that point to the values. A search in a transaction is then quicker, and may find more. But every write changes
+     * such an index, and by default only one that changes the key does. So use it for a map that is searched more often than it is written.
+     */
+    public Index<V, I> covering() {
+        return new Index<>(name, codec.type(), path, isDerived, true);
     }
 
     private Index<V, I> asDerived() {

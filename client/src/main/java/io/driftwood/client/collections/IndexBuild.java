@@ -12,7 +12,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 
@@ -35,7 +34,7 @@ import java.util.function.BiFunction;
  * @param entriesOf gives the index's entries for a leaf of the map. It runs on the caller's thread, since it may block
  */
 record IndexBuild(
-        BTree map, ReadPath valuePath, Merger index, long bit, BiFunction<Source, TreeNode, List<Entry>> entriesOf) {
+        Merger of, ReadPath valuePath, Merger index, long bit, BiFunction<Source, TreeNode, List<Entry>> entriesOf) {
     /** Of the program's memory. The more that is sorted at once, the more entries each rewriting of an index leaf takes in. */
     private static final int MAX_RUN_BYTES = 96 << 20;
 
@@ -46,7 +45,7 @@ record IndexBuild(
 
     void run() {
         for (byte[] next = Keys.FIRST; Keys.isBelow(next, Keys.END); ) {
-            try (TypedScope scope = map.schema.scope()) {
+            try (TypedScope scope = of.tree.schema.scope()) {
                 List<Entry> run = new ArrayList<>();
                 next = gather(scope, next, run);
                 Backfill.putAll(index, run);
@@ -61,8 +60,8 @@ record IndexBuild(
         Queue<Tagging> tagging = new ArrayDeque<>();
         byte[] next = from;
         long bytes = 0;
-        try (Scan scan = new Scan(
-                map, () -> source, new Scan.Bounds(from, Keys.END, false), valuePath, new TreeMap<>(Keys.ORDER))) {
+        try (Scan scan =
+                new Scan(of, () -> source, new Scan.Bounds(from, Keys.END, false), valuePath, Scan.NO_CHANGES)) {
             for (TreeNode leaf; bytes < MAX_RUN_BYTES && (leaf = scan.nextNode()) != null; next = leaf.high()) {
                 List<Entry> entries = entriesOf.apply(source, leaf);
                 bytes += (long) BYTES_PER_ENTRY * Math.max(entries.size(), leaf.size());
@@ -77,7 +76,7 @@ record IndexBuild(
 
     private CompletableFuture<?> tagIfUnchanged(TreeNode leaf) {
         if ((leaf.tag() & bit) != 0) return completedFuture(true);
-        TypedScope scope = map.schema.scope();
+        TypedScope scope = of.tree.schema.scope();
         return scope.transactOnceAsync(tx -> {
                     tx.raw().assume(leaf.page().view());
                     tag(tx, leaf);
@@ -92,7 +91,7 @@ record IndexBuild(
 
     private void collect(TypedScope scope, Tagging tagging, List<Entry> run) {
         try {
-            map.await(tagging.done);
+            of.tree.await(tagging.done);
             run.addAll(tagging.entries);
         } catch (ConflictException hasChanged) {
             // A transaction takes its turn if it keeps losing, so a busy leaf can't hold the build up for good.
@@ -106,7 +105,7 @@ record IndexBuild(
     }
 
     private Tagging tagAfresh(TypedTransaction tx, byte[] key) {
-        TreeNode leaf = map.await(map.read(new Source(tx), key, valuePath));
+        TreeNode leaf = of.tree.await(of.tree.read(new Source(tx), key, valuePath));
         tag(tx, leaf);
         return new Tagging(leaf, entriesOf.apply(new Source(tx), leaf), completedFuture(true));
     }

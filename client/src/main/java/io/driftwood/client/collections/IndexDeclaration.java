@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>A component's name. Clients of every protocol keep such an index up.
- *   <li>The form of its entries, a colon, and a {@link KeyPath}, as in {@code values:legs[].from}. The path of a derived component begins
+ *   <li>The form of its entries, a colon, and a {@link KeyPath}, as in {@code keys:legs[].from}. The path of a derived component begins
  *       with {@code =}. No component has a colon in its name, so a client of protocol 10 takes this for one that is missing, and writes
  *       nothing. A later client does the same with a form that it does not know.
  *   <li>Anything that begins with a question mark. This is a <b>legacy index</b>, whose keys came from a program's function. So is one
@@ -29,6 +29,9 @@ record IndexDeclaration(String name, @Nullable String from, String keys) {
     /** The form in which an entry points to the map's value. */
     private static final String VALUES = "values:";
 
+    /** The form in which it points to the map's header, and so outlasts a value that has the same key (B13). */
+    private static final String KEYS = "keys:";
+
     private static final String DERIVED = "=";
     private static final String FUNCTION = "?";
     private static final Pattern FORM = Pattern.compile("(\\S+)(?: from (\\S+))? by (.*)", Pattern.DOTALL);
@@ -41,8 +44,8 @@ record IndexDeclaration(String name, @Nullable String from, String keys) {
     static IndexDeclaration of(Index<?, ?> index, StoredRecord values, int protocol) {
         String from = index.isDerived ? null : index.path.component();
         if (from != null && protocol < PATHS_SINCE_PROTOCOL && values.isOptional(from)) from = null;
-        if (from == null && protocol >= PATHS_SINCE_PROTOCOL)
-            from = VALUES + (index.isDerived ? DERIVED : "") + index.path;
+        if (protocol >= PATHS_SINCE_PROTOCOL && (from == null || !index.isCovering))
+            from = (index.isCovering ? VALUES : KEYS) + (index.isDerived ? DERIVED : "") + index.path;
         return new IndexDeclaration(index.name, from == null ? FUNCTION : from, index.codec.declaration());
     }
 
@@ -64,15 +67,20 @@ record IndexDeclaration(String name, @Nullable String from, String keys) {
         return from == null || from.startsWith(FUNCTION);
     }
 
+    boolean isKeyOnly() {
+        return from != null && from.startsWith(KEYS);
+    }
+
     boolean isDerived() {
-        return from != null && from.startsWith(VALUES + DERIVED);
+        return from != null && (from.startsWith(KEYS + DERIVED) || from.startsWith(VALUES + DERIVED));
     }
 
     /** Null for a legacy index, and for one whose entries are of a later release's form. */
     @Nullable
     KeyPath path() {
         if (from == null || isLegacy()) return null;
-        if (from.startsWith(VALUES)) return KeyPath.parse(from.substring(VALUES.length() + (isDerived() ? 1 : 0)));
+        if (isKeyOnly() || from.startsWith(VALUES))
+            return KeyPath.parse(from.substring(from.indexOf(':') + 1 + (isDerived() ? DERIVED.length() : 0)));
         return from.contains(":") ? null : KeyPath.to(from);
     }
 

@@ -1,42 +1,28 @@
 package io.driftwood.client.collections;
 
-import io.driftwood.client.Lookup;
 import io.driftwood.client.Ref;
-import io.driftwood.client.typed.TypedTransaction;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
+import java.util.NavigableSet;
 import org.jspecify.annotations.Nullable;
 
-/** A key that is to change in an index, once it has been looked up. It is to lead to the entry's new value, or to go. */
+/**
+ * How one index is to change when an entry of the map goes from one value to another.
+ *
+ * @param marker what every entry of a key-only index points to. Null for a covering index, whose entries point to the values
+ * @param mayBeMissing whether the old value is mutable, and so may have had other keys
+ */
 record IndexEdit(
-        BTree index,
-        IndexKeys keys,
-        TreeChanges changes,
-        byte[] key,
-        CompletableFuture<Lookup> found,
-        Predicate<@Nullable Ref> isExpected,
-        boolean goes) {
-    /** Whether another call of the body has changed the key since this one looked it up. */
-    boolean isOvertaken() {
-        return !changes.has(key, found.join().value());
-    }
-
-    void checkFound() {
-        Ref value = found.join().value();
-        if (isBeingBuilt() || isExpected.test(index.isTombstone(value) ? null : value)) return;
-        throw index.schema.heap().hasHadLoss() ? keys.damage() : keys.mismatch();
-    }
-
-    /** @param rewritesNothing whether a key that is to go is to stay, with a tombstone (B8) */
-    void apply(TypedTransaction tx, @Nullable Ref next, boolean rewritesNothing) {
-        Ref value = goes ? null : next;
-        // B6. A build may have read the old value, and have yet to put its key in.
-        boolean needsTombstone = value == null && (rewritesNothing || isBeingBuilt());
-        if (rewritesNothing) changes.changeInPlace();
-        changes.put(key, needsTombstone ? tx.raw().keep(index.tombstone()) : value);
-    }
-
-    private boolean isBeingBuilt() {
-        return found.join().tag() == Indexes.BUILDING;
+        IndexChanges changes,
+        NavigableSet<byte[]> before,
+        NavigableSet<byte[]> after,
+        @Nullable Ref marker,
+        boolean mayBeMissing) {
+    /** In a key-only index, a key that both values have goes from the marker to the marker, which is no change. */
+    void apply(@Nullable Ref old, @Nullable Ref next, boolean rewritesNothing) {
+        if (rewritesNothing) changes.rewriteNothing();
+        Ref had = marker != null ? marker : old;
+        Ref value = marker != null ? marker : next;
+        for (byte[] key : before)
+            changes.add(new IndexChanges.Edit(key, had, mayBeMissing, after.contains(key) ? value : null));
+        for (byte[] key : after) if (!before.contains(key)) changes.add(new IndexChanges.Edit(key, null, false, value));
     }
 }

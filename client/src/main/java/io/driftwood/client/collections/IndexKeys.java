@@ -1,6 +1,7 @@
 package io.driftwood.client.collections;
 
 import io.driftwood.client.DamagedException;
+import io.driftwood.client.DriftwoodException;
 import io.driftwood.client.WrongTypeException;
 import io.driftwood.client.typed.DeclarationException;
 import io.driftwood.client.typed.StoredObject;
@@ -41,7 +42,10 @@ record IndexKeys(IndexDeclaration heaps, KeyPath path, KeyShape shape) {
     }
 
     boolean is(Index<?, ?> index) {
-        return takesKeysOf(heaps, index) && path.equals(index.path) && heaps.isDerived() == index.isDerived;
+        return takesKeysOf(heaps, index)
+                && path.equals(index.path)
+                && heaps.isDerived() == index.isDerived
+                && !(index.isCovering && heaps.isKeyOnly());
     }
 
     /** Throws unless a program's index is this one. */
@@ -50,6 +54,9 @@ record IndexKeys(IndexDeclaration heaps, KeyPath path, KeyShape shape) {
         if (!takesKeysOf(heaps, index))
             throw new DeclarationException("the heap has the index '" + this + " by " + heaps.keys() + "', not '" + this
                     + " by " + index.codec.declaration() + "'" + index.codec.advice());
+        if (path.equals(index.path) && heaps.isDerived() == index.isDerived)
+            throw new DeclarationException("the heap has the index " + this
+                    + " with keys only, and not as a covering one. Give this one another name");
         throw new DeclarationException("the heap has the index " + this + " on " + describe(path, heaps.isDerived())
                 + ", not on " + describe(index.path, index.isDerived) + ". Give this one another name");
     }
@@ -104,6 +111,11 @@ record IndexKeys(IndexDeclaration heaps, KeyPath path, KeyShape shape) {
     DamagedException damage() {
         return new DamagedException("a salvage may have lost writes to the index " + this + " or its map. Opening the"
                 + " map with the index builds it anew, unless a part of the map or one of its values is lost");
+    }
+
+    /** For an index that has other entries than its map implies. */
+    DriftwoodException outOfStep(BTree tree) {
+        return tree.schema.heap().hasHadLoss() ? damage() : mismatch();
     }
 
     DeclarationException mismatch() {

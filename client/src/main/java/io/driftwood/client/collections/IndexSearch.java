@@ -2,14 +2,15 @@ package io.driftwood.client.collections;
 
 import static java.util.Objects.requireNonNull;
 
+import io.driftwood.client.ReadPath;
 import io.driftwood.client.View;
 import io.driftwood.client.typed.Context;
 import io.driftwood.client.typed.DeclarationException;
-import java.util.ArrayList;
+import io.driftwood.client.typed.TypedTransaction;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,37 +20,47 @@ final class IndexSearch<V, I> {
     private final Name name;
     private final Context context;
     private final Index<V, I> index;
-    private final BiFunction<Merger, Scan.Bounds, Scan> scanner;
+    private final ReadPath valuePath;
 
     private Indexes.Kept searched;
-    private Scan scan;
+    private Pass pass;
 
-    /** @param isSuspect see {@link Damage#isSuspect}. It is asked for all of a leaf at once */
-    private record Hit(Scan.Asked asked, CompletableFuture<Boolean> isSuspect) {}
+    /** A key of the index whose value has been asked for. It waits for that, and gives null if the key is no entry after all. */
+    interface Hit extends Supplier<Scan.@Nullable Item> {}
 
-    IndexSearch(
-            OpenedMap<V> map,
-            Name name,
-            Context context,
-            Index<V, I> index,
-            Range<I> range,
-            BiFunction<Merger, Scan.Bounds, Scan> scanner) {
+    /** @param keyOnly null in a covering index */
+    private record Pass(Scan scan, @Nullable KeyOnlyHits keyOnly) {}
+
+    IndexSearch(OpenedMap<V> map, Name name, Context context, Index<V, I> index, Range<I> range, ReadPath valuePath) {
         this.map = map;
         this.name = name;
         this.context = context;
         this.index = index;
-        this.scanner = scanner;
+        this.valuePath = valuePath;
         searched = ready();
-        scan = begin(searched, range);
+        pass = begin(searched, boundsIn(searched, range));
         // Another program may have built it again, which this one finds out only by meeting the old one.
-        if (scan.beginsAtDroppedLeaf()) {
+        if (pass.scan.beginsAtDroppedLeaf()) {
             searched = ready();
-            scan = begin(searched, range);
+            pass = begin(searched, boundsIn(searched, range));
         }
     }
 
-    private Scan begin(Indexes.Kept in, Range<I> range) {
-        return scanner.apply(in.merger(), new Widths(index.codec, in.keys().heaps()).boundsOf(range));
+    private Scan.Bounds boundsIn(Indexes.Kept in, Range<I> range) {
+        return new Widths(index.codec, in.keys().heaps()).boundsOf(range);
+    }
+
+    private Pass begin(Indexes.Kept in, Scan.Bounds bounds) {
+        return Parts.exclusively(context, () -> {
+            Source source = Source.forStream(context, name);
+            var own = context instanceof TypedTransaction tx
+                    ? map.indexes().changes(in, tx).madeSoFar(bounds)
+                    : Scan.NO_CHANGES;
+            boolean isKeyOnly = in.keys().heaps().isKeyOnly();
+            return new Pass(
+                    new Scan(in.merger(), () -> source, bounds, isKeyOnly ? null : valuePath, own),
+                    isKeyOnly ? new KeyOnlyHits(map, in, source, valuePath) : null);
+        });
     }
 
     private Indexes.Kept ready() {
@@ -65,47 +76,52 @@ final class IndexSearch<V, I> {
 
     <E> Stream<E> stream(Function<Scan.Item, E> decode) {
         return Batches.stream(this::nextHits, hit -> {
-            Scan.Item item = scan.await(hit.asked);
-            return item != null && isEntry(item, scan.tree.await(hit.isSuspect)) ? decode.apply(item) : null;
+            Scan.Item item = hit.get();
+            // It has every record that the path fits, but the map may have been opened as one of them.
+            if (item == null || map.indexes().isOfAnotherRecord(context, requireNonNull(item.value()))) return null;
+            return decode.apply(item);
         });
     }
 
     private @Nullable List<Hit> nextHits() {
         List<Scan.Asked> leaf = nextLeaf();
         if (leaf == null) return null;
-        List<Hit> hits = new ArrayList<>(leaf.size());
-        for (Scan.Asked asked : leaf)
-            hits.add(new Hit(
-                    asked,
-                    requireNonNull(asked.value())
-                            .thenCompose(value -> Damage.isSuspect(map.tree(), asked.source(), asked.key(), value))));
-        return hits;
+        return pass.keyOnly != null
+                ? pass.keyOnly.ask(leaf)
+                : leaf.stream().map(this::covered).toList();
     }
 
     private @Nullable List<Scan.Asked> nextLeaf() {
         try {
-            return scan.nextLeaf();
+            return pass.scan.nextLeaf();
         } catch (DeclarationException dropped) {
             Indexes.Kept successor = ready();
             if (successor.merger() == searched.merger()
                     || !successor.keys().shape().equals(searched.keys().shape())) throw dropped;
-            scan.close();
+            pass.scan.close();
             searched = successor;
-            scan = scanner.apply(successor.merger(), scan.rest());
+            pass = begin(successor, pass.scan.rest());
             return nextLeaf();
         }
     }
 
-    private boolean isEntry(Scan.Item item, boolean isSuspect) {
-        View value = requireNonNull(item.value());
-        // B8: a tombstone. A value that the transaction has put has no id yet.
-        if (value.type() == Parts.INDEX_NODE) return false;
-        if (isSuspect) Damage.ruleOutInIndex(map.tree(), scan.tree, item.source(), item.key());
-        // It has every record that the path fits, but the map may have been opened as one of them.
-        if (map.indexes().isOfAnotherRecord(context, value)) return false;
-        // A function may have given other keys, and a mutable value that an earlier release let in may have changed.
-        if (searched.keys().heaps().isLegacy() || !value.isImmutable())
-            map.indexes().checkHasKey(item.source(), searched.keys(), value, item.key());
-        return true;
+    private Hit covered(Scan.Asked asked) {
+        BTree tree = pass.scan.tree;
+        CompletableFuture<Boolean> isSuspect = requireNonNull(asked.value())
+                .thenCompose(value -> Damage.isSuspect(map.tree(), asked.source(), asked.key(), value));
+        return () -> {
+            Scan.Item item = pass.scan.await(asked);
+            if (item == null) return null;
+            if (tree.await(isSuspect)) Damage.ruleOutInIndex(map.tree(), tree, item.source(), item.key());
+            View value = requireNonNull(item.value());
+            // A function may have given other keys, and a mutable value that an earlier release let in may have
+            // changed.
+            boolean isDoubtful = searched.keys().heaps().isLegacy() || !value.isImmutable();
+            if (isDoubtful
+                    && !map.indexes().isOfAnotherRecord(context, value)
+                    && !map.indexes().hasKey(item.source(), searched.keys(), value, item.key()))
+                throw searched.keys().mismatch();
+            return item;
+        };
     }
 }

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class IndexUpkeep {
     private final Indexes indexes;
+    private final Merger merger;
     private final BTree map;
     private final Ref header;
     private final Driftwood heap;
@@ -36,6 +37,7 @@ final class IndexUpkeep {
 
     <V> IndexUpkeep(OpenedMap<V> opened, Class<V> type) {
         indexes = opened.indexes();
+        merger = opened.merger();
         map = opened.tree();
         header = opened.header();
         heap = map.schema.heap();
@@ -136,7 +138,7 @@ final class IndexUpkeep {
         if (target == null || needsSuccessor(target)) return;
         IndexKeys keys = target.keysFor(index);
         new IndexBuild(
-                        map,
+                        merger,
                         valuePath,
                         target.requireMerger(),
                         target.bit(),
@@ -171,7 +173,7 @@ final class IndexUpkeep {
             View came = leaf.page().came(i);
             View view = came != null ? came : map.await(source.value(leaf.page(), i, valuePath));
             for (byte[] key : indexes.keysToBuild(source, index, view, leaf.key(i), undeclared))
-                entries.add(new TreeNode.Entry(key, view.ref()));
+                entries.add(new TreeNode.Entry(key, index.heaps().isKeyOnly() ? indexes.marker() : view.ref()));
         }
         return entries;
     }

@@ -252,31 +252,9 @@ final class MapLoader<V> {
         TreeChanges changes = TreeChanges.of(merger, tx);
         changes.keepLeavesWithValues();
         List<byte[]> keys = writes.stream().map(EntryWrite::key).toList();
-        return readCrowdedLeaves(new Source(tx), changes, keys, new ArrayList<>())
+        return changes.readCrowdedLeaves(keys)
                 .thenCompose(done ->
                         writer.make(new Pace(heap, false), tx, writes, way).thenApply(old -> true));
-    }
-
-    /** A leaf that gets many keys will be read whole anyway, to be rewritten. Read now, it answers all their look-ups. */
-    private CompletableFuture<Void> readCrowdedLeaves(
-            Source source, TreeChanges changes, List<byte[]> keys, List<CompletableFuture<?>> reads) {
-        for (int first = 0; first < keys.size(); ) {
-            CompletableFuture<BranchCache.Route> route = tree.route(source, keys.get(first));
-            List<byte[]> rest = keys.subList(first, keys.size());
-            if (!route.isDone()) return route.thenCompose(known -> readCrowdedLeaves(source, changes, rest, reads));
-            byte[] high = Keys.lowered(route.join().high());
-            int count = 1;
-            while (count < rest.size() && Keys.isBelow(rest.get(count), high)) count++;
-            List<byte[]> there = rest.subList(0, count);
-            if (count > TreeChanges.MAX_SINGLE_WRITES)
-                reads.add(tree.read(source, there.get(0), null).thenCompose(leaf -> {
-                    // It has been split since its parent was read, if it does not cover them all.
-                    int covered = changes.lookUpIn(leaf, there);
-                    return readCrowdedLeaves(source, changes, there.subList(covered, there.size()), new ArrayList<>());
-                }));
-            first += count;
-        }
-        return CompletableFuture.allOf(reads.toArray(CompletableFuture[]::new));
     }
 
     private void finishRun() {

@@ -23,6 +23,7 @@ final class Merger {
 
     final BTree tree;
     final Splitter splitter;
+    final Guessing guessing = new Guessing();
 
     /** A key of each leaf. The first is being merged: neighbours that were merged at once would only conflict. */
     private final Queue<byte[]> waiting = new ArrayDeque<>();

@@ -2,9 +2,10 @@ package io.driftwood.client.collections;
 
 import io.driftwood.client.Lookup;
 import io.driftwood.client.ReadPath;
+import io.driftwood.client.Ref;
 import io.driftwood.client.View;
 import io.driftwood.client.collections.BranchCache.Route;
-import io.driftwood.client.collections.TreeChanges.Change;
+import io.driftwood.client.typed.Context;
 import io.driftwood.client.typed.DeclarationException;
 import io.driftwood.client.typed.TypedScope;
 import io.driftwood.client.typed.TypedTransaction;
@@ -15,6 +16,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -32,11 +34,14 @@ final class Scan implements AutoCloseable {
     /** A transaction has to validate all that it has read. */
     private static final int MAX_READ_AHEAD_IN_TRANSACTION = 16;
 
+    static final NavigableMap<byte[], OwnChange> NO_CHANGES = new TreeMap<>(Keys.ORDER);
+
     final BTree tree;
+    private final Merger merger;
     private final Supplier<Source> sources;
     private final Bounds bounds;
     private final @Nullable ReadPath valuePath;
-    private final NavigableMap<byte[], Change> ownChanges;
+    private final NavigableMap<byte[], OwnChange> ownChanges;
     private final Deque<Pending> reading = new ArrayDeque<>();
     private @Nullable Source current;
     private int passed;
@@ -63,6 +68,15 @@ final class Scan implements AutoCloseable {
     /** @param value gives null if the key has gone since its leaf was read */
     record Asked(Source source, byte[] key, @Nullable CompletableFuture<@Nullable View> value) {}
 
+    /** What the scan's transaction has done to a key. */
+    interface OwnChange {
+        byte[] key();
+
+        /** Null if it has removed it. */
+        @Nullable
+        Ref value();
+    }
+
     private record Pending(Source source, CompletableFuture<TreeNode> leaf) {}
 
     /**
@@ -70,12 +84,13 @@ final class Scan implements AutoCloseable {
      * @param valuePath null to read only keys
      */
     Scan(
-            BTree tree,
+            Merger of,
             Supplier<Source> sources,
             Bounds bounds,
             @Nullable ReadPath valuePath,
-            NavigableMap<byte[], Change> ownChanges) {
-        this.tree = tree;
+            NavigableMap<byte[], OwnChange> ownChanges) {
+        this.tree = of.tree;
+        this.merger = of;
         this.sources = sources;
         this.bounds = bounds;
         this.valuePath = valuePath;
@@ -128,6 +143,7 @@ final class Scan implements AutoCloseable {
             TreeNode leaf = tree.await(pending.leaf);
             if (leaf.covers(next)) {
                 checkIsWhole(leaf);
+                if (leaf.size() == 0 && !leaf.ref().equals(tree.root)) reportEmpty(current.context(), next);
                 passed++;
                 next = beyond(leaf.low(), leaf.high());
                 rest = bounds.isDescending
@@ -138,6 +154,12 @@ final class Scan implements AutoCloseable {
             close();
         }
         return null;
+    }
+
+    /** Whoever emptied it may not have known (B12), or may have gone. A transaction would only lose to the merge, so that waits. */
+    private void reportEmpty(Context reader, byte[] key) {
+        if (reader instanceof TypedTransaction tx) EmptyLeaves.of(tx).add(merger, key);
+        else merger.mergeSoon(key);
     }
 
     private void checkIsWhole(TreeNode leaf) {
@@ -217,16 +239,22 @@ final class Scan implements AutoCloseable {
         List<Asked> items = new ArrayList<>(leaf.size());
         for (int i = 0; i < leaf.size(); i++) {
             byte[] key = leaf.key(i);
-            if (isWanted(key, start) && !ownChanges.containsKey(key))
+            if (isWanted(key, start) && !ownChanges.containsKey(key) && !isTombstone(leaf, i))
                 items.add(new Asked(source, key, value(source, leaf, i, key)));
         }
-        for (Change own : ownChanges.subMap(leaf.low(), leaf.high()).values()) {
+        for (OwnChange own : ownChanges.subMap(leaf.low(), leaf.high()).values()) {
             if (own.value() != null && isWanted(own.key(), start))
                 items.add(new Asked(source, own.key(), valuePath == null ? null : source.read(own.value(), valuePath)));
         }
         if (!ownChanges.isEmpty()) items.sort((a, b) -> Keys.ORDER.compare(a.key, b.key));
         if (bounds.isDescending) Collections.reverse(items);
         return items;
+    }
+
+    /** B8. */
+    private boolean isTombstone(TreeNode leaf, int entry) {
+        return tree.type == Parts.INDEX_NODE
+                && leaf.page().view().getId(entry) == tree.tombstone().id();
     }
 
     private @Nullable CompletableFuture<@Nullable View> value(Source source, TreeNode leaf, int entry, byte[] key) {

@@ -58,6 +58,20 @@ public final class PlanningService implements AutoCloseable {
                 CustomerOrder.BY_VOYAGE);
     }
 
+    /** Before the service is first opened. It then uses these in place of key-only ones. */
+    public static void buildCoveringIndexes(Driftwood heap, String name) {
+        HeapMap.open(
+                        declare(heap),
+                        name + "/orders",
+                        String.class,
+                        CustomerOrder.class,
+                        CustomerOrder.BY_CUSTOMER.covering(),
+                        CustomerOrder.BY_PORT.covering(),
+                        CustomerOrder.BY_DUE.covering(),
+                        CustomerOrder.BY_VOYAGE.covering())
+                .close();
+    }
+
     private static Schema declare(Driftwood heap) {
         return Schema.declare(heap, CustomerOrder.class, Timetable.class);
     }

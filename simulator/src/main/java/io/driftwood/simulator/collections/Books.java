@@ -39,6 +39,10 @@ final class Books {
         return Math.min(1 + rounds * rounds, 25);
     }
 
+    long lastStamp() {
+        return stamps;
+    }
+
     long newStamp() {
         return ++stamps;
     }

@@ -32,6 +32,8 @@ record CollectionsPlan(
     static CollectionsPlan draw(SeededRandom random) {
         if (random.chance(5)) return chase(random);
         if (random.chance(8)) return rebuild(random);
+        if (random.chance(10)) return guess(random);
+        if (random.chance(4)) return expect(random);
         return new CollectionsPlan(
                 random.oneOf(1, 2, 2, 3),
                 random.oneOf(1, 2, 2, 3),
@@ -48,13 +50,27 @@ record CollectionsPlan(
     }
 
     private static CollectionsPlan rebuild(SeededRandom random) {
-        MapPlan small = new MapPlan("small", random.chance(50), true, 8, 8, random.chance(70), false);
+        MapPlan small =
+                new MapPlan("small", random.chance(50), true, 8, 8, random.chance(70), false, random.chance(40), false);
         return new CollectionsPlan(
                 3, 1, 20 * MS, 1000, 0, 0, 50, List.of(small), 1, List.of(1, 0, 0), MapGame.Play.rebuildWeights(), 0);
     }
 
+    private static CollectionsPlan guess(SeededRandom random) {
+        MapPlan busy = new MapPlan(
+                "busy", random.chance(50), true, 140, 2, false, false, random.chance(30), random.chance(60));
+        return new CollectionsPlan(
+                3, 2, 20 * MS, 3000, 15, 0, 30, List.of(busy), 1, List.of(1, 0, 0), MapGame.Play.guessWeights(), 0);
+    }
+
+    private static CollectionsPlan expect(SeededRandom random) {
+        MapPlan tiny = new MapPlan("tiny", random.chance(50), true, 4, 0, false, false, false, false);
+        return new CollectionsPlan(
+                3, 1, 4 * MS, 1000, 0, 0, 50, List.of(tiny), 1, List.of(1, 0, 0), MapGame.Play.expectWeights(), 0);
+    }
+
     private static CollectionsPlan chase(SeededRandom random) {
-        MapPlan tiny = new MapPlan("tiny", random.chance(50), false, 4, 0, false, false);
+        MapPlan tiny = new MapPlan("tiny", random.chance(50), false, 4, 0, false, false, false, false);
         return new CollectionsPlan(
                 3, 1, 4 * MS, 1000, 0, 0, 50, List.of(tiny), 1, List.of(1, 0, 0), MapGame.Play.chaseWeights(), 0);
     }

@@ -53,6 +53,18 @@ final class MapGame<V extends Record> implements Game {
             return weightsOf(List.of(PUT, PUT, PUT, PUT, PUT, PUT, REMOVE, SEARCH, SEARCH, SEARCH, BUILD_OR_DROP));
         }
 
+        /** For a run in which programs guess at leaves that others split, merge and drop (B12), beside searches (B13). */
+        static List<Integer> guessWeights() {
+            List<Play> plays = new ArrayList<>(List.of(FILL, CLEAR, BUILD_OR_DROP, MOVE, MOVE));
+            for (int i = 0; i < 5; i++) plays.addAll(List.of(PUT, PUT, PUT, PUT, UPDATE, REMOVE, SEARCH, SEARCH));
+            return weightsOf(plays);
+        }
+
+        /** For a run in which keys change between an expectation's look-up and its commit (X14). */
+        static List<Integer> expectWeights() {
+            return weightsOf(List.of(COMPARE_AND_SET, COMPARE_AND_SET, COMPARE_AND_SET, PUT, GET));
+        }
+
         private static List<Integer> weightsOf(List<Play> plays) {
             return Stream.of(values())
                     .map(play -> Collections.frequency(plays, play))

@@ -11,9 +11,19 @@ import java.util.stream.LongStream;
  * @param days how many keys each value has in the second index. Some have enough to give that three levels. With 0 the map has no index
  * @param startsBare whether the first index too is built late, and dropped, as the second is
  * @param isByName whether programs go on using its name, and now and then delete it. If not, they open it again by its reference
+ * @param isCovering whether the indexes' entries point to the values
+ * @param portsRise whether each value's key in the first index is above all earlier ones, so that its leaves keep splitting and emptying
  */
 record MapPlan(
-        String name, boolean isSorted, boolean isImmutable, int keys, int days, boolean startsBare, boolean isByName) {
+        String name,
+        boolean isSorted,
+        boolean isImmutable,
+        int keys,
+        int days,
+        boolean startsBare,
+        boolean isByName,
+        boolean isCovering,
+        boolean portsRise) {
     static final int PORTS = 3;
     static final int DAYS = 40;
 
@@ -26,7 +36,9 @@ record MapPlan(
                 random.oneOf(8, 90, 140, 140, 260),
                 isImmutable ? random.oneOf(0, 1, 2, 2, 4, 20) : 0,
                 random.chance(50),
-                random.chance(40));
+                random.chance(40),
+                random.chance(30),
+                random.chance(25));
     }
 
     /** Whether every program declares both indexes, and the second is never dropped, but made a legacy index and so replaced. */
@@ -34,8 +46,8 @@ record MapPlan(
         return days > 2 && !startsBare && !isByName;
     }
 
-    static long portOf(long stamp) {
-        return stamp % PORTS;
+    long portOf(long stamp) {
+        return portsRise ? stamp : stamp % PORTS;
     }
 
     List<Long> daysOf(long stamp) {

@@ -63,18 +63,28 @@ record MapScans<V extends Record>(Turn turn, OpenMap<V> open) {
     }
 
     void byPort(long port) {
-        search(open.byPort(), port, stamp -> MapPlan.portOf(stamp) == port);
+        if (!open.plan().portsRise()) {
+            search(open.byPort(), Range.only(port), stamp -> open.plan().portOf(stamp) == port);
+            return;
+        }
+        // The latest, those before them, or the rest. Outside a transaction an entry may move within the range unseen.
+        long latest = turn.books.lastStamp();
+        long[] bounds = {0, Math.max(0, latest - 100), Math.max(0, latest - 10), Long.MAX_VALUE};
+        long from = bounds[(int) port];
+        long to = bounds[(int) port + 1];
+        turn.transact(
+                () -> search(open.byPort(), Range.atLeast(from).andBelow(to), stamp -> stamp >= from && stamp < to));
     }
 
     void byDay(long day) {
-        search(open.byDay(), day, stamp -> open.plan().daysOf(stamp).contains(day));
+        search(open.byDay(), Range.only(day), stamp -> open.plan().daysOf(stamp).contains(day));
     }
 
     /** Programs build and drop indexes all the time. If one answers at all, it must be right. One that is only replaced must answer. */
-    private void search(Index<V, Long> index, long key, LongPredicate matches) {
+    private void search(Index<V, Long> index, Range<Long> keys, LongPredicate matches) {
         try {
             record(
-                    open.map().find(turn.context, index, key).toList(),
+                    open.map().find(turn.context, index, keys).toList(),
                     0,
                     open.plan().keys(),
                     matches);

@@ -28,6 +28,9 @@ record OpenMap<V extends Record>(
     static <V extends Record> OpenMap<V> open(Turn turn, MapPlan plan, Form<V> form, int builds) {
         Index<V, Long> byPort = Versions.byPort(form.type());
         Index<V, Long> byDay = Index.on("day", Long.class, "legs[].day");
+        if (plan.isCovering()) byPort = byPort.covering();
+        // Only such an index can pass for a legacy one.
+        if (plan.isCovering() || plan.replacesIndex()) byDay = byDay.covering();
         Index<V, ?>[] indexes = (Index<V, ?>[])
                 List.of(byPort, byDay).subList(0, plan.days() == 0 ? 0 : builds).toArray(Index<?, ?>[]::new);
         Schema schema = turn.schema;

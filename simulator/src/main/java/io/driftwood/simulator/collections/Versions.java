@@ -91,7 +91,7 @@ final class Versions {
             OldSailing.class,
             plan -> new Form<>(
                     OldSailing.class,
-                    (stamp, _) -> new OldSailing(new OldCall(stamp), MapPlan.portOf(stamp), legsOf(plan, stamp)),
+                    (stamp, _) -> new OldSailing(new OldCall(stamp), plan.portOf(stamp), legsOf(plan, stamp)),
                     it -> it.call.stamp,
                     null,
                     null),
@@ -116,7 +116,7 @@ final class Versions {
             NewSailing.class,
             plan -> new Form<>(
                     NewSailing.class,
-                    (stamp, seal) -> new NewSailing(newCall(stamp, seal), MapPlan.portOf(stamp), legsOf(plan, stamp)),
+                    (stamp, seal) -> new NewSailing(newCall(stamp, seal), plan.portOf(stamp), legsOf(plan, stamp)),
                     it -> it.call.stamp,
                     it -> sealOf(it.call),
                     null),

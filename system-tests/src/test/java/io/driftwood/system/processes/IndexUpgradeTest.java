@@ -100,10 +100,10 @@ class IndexUpgradeTest extends ClusterCase {
         assertEquals(
                 List.of(
                         "bay from bay by Integer",
-                        "port from values:booking.port by String",
-                        "voyage from values:voyages[] by Integer",
-                        "customer from customer by String",
-                        "note from note by String"),
+                        "port from keys:booking.port by String",
+                        "voyage from keys:voyages[] by Integer",
+                        "customer from keys:customer by String",
+                        "note from keys:note by String"),
                 indexesOf(schema, running));
         assertFalse(commands.succeeds("get orders").contains("Legacy"));
         HeapMap.open(schema, "orders", Integer.class, Order.class).put(schema.scope(), -1, order(1, 1));

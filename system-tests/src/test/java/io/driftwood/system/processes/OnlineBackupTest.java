@@ -308,7 +308,7 @@ class OnlineBackupTest extends ClusterCase {
         Index<Order, Integer> byVoyage = Index.ofEach("voyage", Integer.class, Order::voyages);
         Schema live = Schema.declare(connect(), Order.class);
         try (TypedScope scope = live.in(live.heap().scope(PATIENCE));
-                var orders = HeapMap.open(live, "orders", Integer.class, Order.class, byVoyage)) {
+                var orders = HeapMap.open(live, "orders", Integer.class, Order.class, byVoyage.covering())) {
             orders.put(scope, 1, new Order(List.of(7)));
             // As release 0.1.0 would have declared it.
             scope.raw().setBytes(orders.ref(), 1, "voyage from ? by Integer".getBytes(UTF_8));
