@@ -9,6 +9,7 @@ import io.driftwood.bench.planning.HeapContents;
 import io.driftwood.bench.planning.HeapPlanning;
 import io.driftwood.bench.planning.PlanningLoad;
 import io.driftwood.client.Driftwood;
+import io.driftwood.client.collections.SpreadProgress;
 import io.driftwood.freight.Retry;
 import io.driftwood.freight.service.PlanningService;
 import io.driftwood.wire.ClusterStatus;
@@ -98,20 +99,22 @@ public final class PlanningProcess {
                                 load.besideSearches(
                                         store, inTransaction, options.rate, Duration.ofSeconds(options.seconds)));
                 }
-                case GROWING -> run.note(job, grow(load));
+                case GROWING -> run.note(job, grow(load, store.service()));
             }
             cluster.checkAlive();
         }
     }
 
-    /** Doubles the cluster under load, and later counts the requests that the new shards answer. */
-    private ObjectNode grow(PlanningLoad load) {
+    /** Doubles the cluster under load, spreads the orders, and later counts the requests that the new shards answer. */
+    private ObjectNode grow(PlanningLoad load, PlanningService service) {
         Set<Integer> old =
                 cluster.status().shards().stream().map(ClusterStatus.Group::id).collect(Collectors.toSet());
         ObjectNode meanwhile = load.openLoop(options.rate, () -> {
             for (int left = cluster.size(); left > 0; left--) cluster.addNode();
             cluster.awaitSettled(GROWTH_PATIENCE);
             run.say("The cluster has grown to " + cluster.size() + " nodes.");
+            SpreadProgress spread = service.orders().spread();
+            run.say("%,d of %,d leaves have moved.".formatted(spread.moved(), spread.leaves()));
             PlanningLoad.sleep(Duration.ofSeconds(options.settleS));
         });
         Map<List<Integer>, Long> before = requestsAnswered();

@@ -55,6 +55,7 @@ import picocli.CommandLine.Option;
             RootsCommands.Discard.class,
             OperatorCommands.Programs.class,
             OperatorCommands.Collect.class,
+            SpreadCommand.class,
             OperatorCommands.Drain.class,
             OperatorCommands.Undrain.class,
             MaintenanceCommands.Maintenance.class,

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import io.driftwood.admin.ClusterOptions;
+import io.driftwood.admin.SpreadAdvice;
 import io.driftwood.admin.StatusText;
 import io.driftwood.admin.ViewsText;
 import io.driftwood.client.DriftwoodException;
@@ -41,6 +42,7 @@ final class StatusCommand implements Callable<Integer> {
     public Integer call() throws JsonProcessingException {
         try (Operator operator = Operator.connect(cluster.options())) {
             ClusterStatus status = operator.status();
+            status = status.withNotices(SpreadAdvice.of(status, cluster.options()));
             if (json) System.out.print(json(status));
             else System.out.print(howToConnect(operator.cluster(), status) + "\n" + StatusText.of(status));
             if (!json) showViews();

@@ -97,6 +97,7 @@ public final class SeedRunner {
             "collections: HeapFullException",
             "collections: bodies that threw",
             "collections: indexes dropped",
+            "collections: spreads that moved leaves",
             "collections: maps deleted",
             "collections: searches of an index",
             "collections: unknown outcomes");

@@ -1,6 +1,7 @@
 package io.driftwood.wire;
 
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The answer to {@link AdminCommand#STATUS}. It is put together from the nodes' latest heartbeats, so each figure is as old as
@@ -237,6 +238,31 @@ public record ClusterStatus(
         public static Program read(Reader in) {
             return new Program(in.i32(), in.string(), in.i64(), in.i64(), in.i64(), in.i64(), in.i64(), in.u16());
         }
+    }
+
+    /** The same, with more of them. */
+    public ClusterStatus withNotices(List<String> more) {
+        List<String> all = Stream.concat(notices.stream(), more.stream()).toList();
+        return new ClusterStatus(
+                cluster,
+                mapVersion,
+                protocol,
+                coordinator,
+                ready,
+                settled,
+                problems,
+                all,
+                shortages,
+                objects,
+                bytes,
+                fullCycles,
+                partialCycles,
+                lastFullCycle,
+                cycle,
+                nodes,
+                directory,
+                shards,
+                programs);
     }
 
     public void write(Writer out) {

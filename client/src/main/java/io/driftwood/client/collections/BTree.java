@@ -160,7 +160,7 @@ final class BTree implements AutoCloseable {
         return completedFuture(node);
     }
 
-    CompletableFuture<?> readLevel(Source source) {
+    CompletableFuture<Integer> readLevel(Source source) {
         TypedScope scope = scopeFor(source);
         return completedFuture(root)
                 .thenCompose(node -> scope.raw().async().getBytes(node, 0))

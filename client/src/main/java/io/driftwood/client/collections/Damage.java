@@ -56,7 +56,8 @@ final class Damage {
 
     /** Fails if an index has an entry that its map has not, since no write to the map would ever remove that. */
     static void ruleOutInIndex(BTree map, BTree index, Source reader, byte[] key) {
-        ruleOutInIndex(index, reader, key, (tx, indexed) -> Objects.equals(indexed, valueOf(map, tx, Index.keyInMap(key))));
+        ruleOutInIndex(
+                index, reader, key, (tx, indexed) -> Objects.equals(indexed, valueOf(map, tx, Index.keyInMap(key))));
     }
 
     /** @param isInMap is given what the entry points to */

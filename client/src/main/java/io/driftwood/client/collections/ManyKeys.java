@@ -72,6 +72,7 @@ record ManyKeys<K, V>(Pace pace, OpenedMap<V> map, Name name) {
         name.joinIfTransaction(caller);
         if (caller instanceof TypedTransaction tx && !writes.isEmpty())
             return map.writer().inTransaction.make(pace, tx, writes).thenRun(() -> {});
+        if (!map.indexes().areNone()) return new IndexedPuts<>(pace, map, name, caller, writes).putTheRest();
         return inRounds(writes, ManyKeys::bytesOf, (round, first) -> {
             Context context = Parts.forOneCall(caller);
             return pace.after(

@@ -45,6 +45,7 @@ final class Scan implements AutoCloseable {
     private final Deque<Pending> reading = new ArrayDeque<>();
     private @Nullable Source current;
     private int passed;
+    private boolean wasEmpty;
     private int mostAhead = MAX_READ_AHEAD;
 
     /** The first key that it has not passed, and the first for which it has not asked. */
@@ -143,7 +144,9 @@ final class Scan implements AutoCloseable {
             TreeNode leaf = tree.await(pending.leaf);
             if (leaf.covers(next)) {
                 checkIsWhole(leaf);
-                if (leaf.size() == 0 && !leaf.ref().equals(tree.root)) reportEmpty(current.context(), next);
+                // One alone does no harm, and may be all that the tree has.
+                if (leaf.size() == 0 && wasEmpty) reportEmpty(current.context(), next);
+                wasEmpty = leaf.size() == 0;
                 passed++;
                 next = beyond(leaf.low(), leaf.high());
                 rest = bounds.isDescending
@@ -156,7 +159,6 @@ final class Scan implements AutoCloseable {
         return null;
     }
 
-    /** Whoever emptied it may not have known (B12), or may have gone. A transaction would only lose to the merge, so that waits. */
     private void reportEmpty(Context reader, byte[] key) {
         if (reader instanceof TypedTransaction tx) EmptyLeaves.of(tx).add(merger, key);
         else merger.mergeSoon(key);

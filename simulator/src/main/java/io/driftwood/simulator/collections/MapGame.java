@@ -35,7 +35,8 @@ final class MapGame<V extends Record> implements Game {
         SEARCH(5),
         BUILD_OR_DROP(2),
         PUT_UNAWARE(3),
-        DELETE(1);
+        DELETE(1),
+        SPREAD(2);
 
         private final int weight;
 
@@ -55,7 +56,7 @@ final class MapGame<V extends Record> implements Game {
 
         /** For a run in which programs guess at leaves that others split, merge and drop (B12), beside searches (B13). */
         static List<Integer> guessWeights() {
-            List<Play> plays = new ArrayList<>(List.of(FILL, CLEAR, BUILD_OR_DROP, MOVE, MOVE));
+            List<Play> plays = new ArrayList<>(List.of(FILL, CLEAR, BUILD_OR_DROP, SPREAD, SPREAD, MOVE, MOVE));
             for (int i = 0; i < 5; i++) plays.addAll(List.of(PUT, PUT, PUT, PUT, UPDATE, REMOVE, SEARCH, SEARCH));
             return weightsOf(plays);
         }
@@ -122,7 +123,8 @@ final class MapGame<V extends Record> implements Game {
     @Override
     public void play(Turn turn) {
         Play play = Play.values()[turn.random.weighted(weights)];
-        boolean needsScope = play == Play.MIGRATE || play == Play.BUILD_OR_DROP || play == Play.PUT_UNAWARE;
+        boolean needsScope =
+                play == Play.MIGRATE || play == Play.SPREAD || play == Play.BUILD_OR_DROP || play == Play.PUT_UNAWARE;
         if ((needsScope && turn.isTransaction()) || !applies(play, turn.random)) play = Play.PUT;
         if (play == Play.BUILD_OR_DROP && turn.random.chance(60)) {
             OpenMap.open(turn, plan, form, 2).map().close();
@@ -173,6 +175,18 @@ final class MapGame<V extends Record> implements Game {
             case BUILD_OR_DROP -> dropOrMakeLegacy(turn, open);
             case PUT_UNAWARE -> throw new AssertionError("it uses no name, and so has been played above");
             case DELETE -> delete(turn, open);
+            case SPREAD -> spread(turn, open);
+        }
+    }
+
+    /** It changes no entry, so the model knows nothing of it. A mutable value's key moves only with a rewrite, which would be a write of each. */
+    private void spread(Turn turn, OpenMap<V> open) {
+        turn.names.remove(open.deletedCell());
+        OpenMap<V> same = open.byRef(turn.schema);
+        try {
+            if (same.map().spread().moved() > 0) turn.books.world.count("collections: spreads that moved leaves");
+        } finally {
+            same.map().close();
         }
     }
 
