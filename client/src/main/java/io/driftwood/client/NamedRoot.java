@@ -19,6 +19,11 @@ public final class NamedRoot {
         alone = List.of(delegation);
     }
 
+    /** The task is run on the client's loop whenever a check finds that this root may have gone. */
+    public void whenInDoubt(Runnable task) {
+        delegation.onDoubt = task;
+    }
+
     public String name() {
         return delegation.name;
     }

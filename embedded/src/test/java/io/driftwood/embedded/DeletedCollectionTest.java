@@ -11,6 +11,7 @@ import io.driftwood.client.ClosedException;
 import io.driftwood.client.Driftwood;
 import io.driftwood.client.HeldLoop;
 import io.driftwood.client.OutcomeUnknownException;
+import io.driftwood.client.Ref;
 import io.driftwood.client.RefusedException;
 import io.driftwood.client.Scope;
 import io.driftwood.client.Span;
@@ -69,6 +70,50 @@ class DeletedCollectionTest {
             assertThrows(ClosedException.class, () -> map.get(scope, "A1"));
             assertThrows(ClosedException.class, () -> scope.update(tx -> map.remove(tx, "A1")));
             assertEquals(new Crate(1), byRef.get(scope, "A1"));
+        }
+    }
+
+    @Test
+    void oneThatIsFoundDeletedIsLetGoOfUnlessItsReferenceWasTaken(
+            Driftwood heap, Driftwood other, EmbeddedCluster cluster) {
+        Schema schema = Schema.declare(heap, Crate.class);
+        try (var map = HeapMap.open(schema, "let go", String.class, Crate.class);
+                var list = HeapList.open(schema, "let go too", Crate.class);
+                var renamed = HeapMap.open(schema, "renamed", String.class, Crate.class)) {
+            Ref kept = renamed.ref();
+            long[] ids = new long[2];
+            try (TypedScope scope = schema.in(heap.scope(PATIENCE));
+                    Scope theirs = other.scope(PATIENCE)) {
+                renamed.put(scope, "A1", new Crate(1));
+                ids[0] = requireNonNull(theirs.getRoot("let go")).id();
+                ids[1] = requireNonNull(theirs.getRoot("let go too")).id();
+                List.of("let go", "let go too", "renamed").forEach(theirs::removeRoot);
+                isToldSoon(() -> renamed.get(scope, "A1"));
+                isToldSoon(() -> map.get(scope, "A1"));
+                isToldSoon(() -> list.size(scope));
+            }
+            try (TypedScope scope = schema.in(heap.scope(PATIENCE))) {
+                while (scope.raw().exists(ids[0]) || scope.raw().exists(ids[1])) cluster.awaitCollection();
+                assertThrows(ClosedException.class, () -> map.get(scope, "A1"));
+                scope.raw().setRoot("renamed", kept);
+                assertEquals(new Crate(1), renamed.get(scope, "A1"));
+            }
+        }
+    }
+
+    @Test
+    void oneThatWasLetGoOfWorksAgainOnceItsRootIsPutBack(Driftwood heap, Driftwood other) throws InterruptedException {
+        Schema schema = Schema.declare(heap, Crate.class);
+        try (TypedScope scope = schema.in(heap.scope(PATIENCE));
+                Scope theirs = other.scope(PATIENCE);
+                var map = HeapMap.open(schema, "put back", String.class, Crate.class)) {
+            map.put(scope, "A1", new Crate(1));
+            Ref held = requireNonNull(theirs.getRoot("put back"));
+            theirs.removeRoot("put back");
+            isToldSoon(() -> map.get(scope, "A1"));
+            Thread.sleep(1500);
+            theirs.setRoot("put back", held);
+            assertEquals(new Crate(1), heap.await(map.getAsync(scope, "A1")));
         }
     }
 

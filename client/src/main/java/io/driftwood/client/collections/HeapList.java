@@ -58,10 +58,10 @@ public final class HeapList<T> implements AutoCloseable {
         this.schema = schema;
         this.heap = schema.heap();
         this.type = type;
-        this.relearning = new Relearning(heap, this::findPages);
         try (TypedScope scope = schema.scope()) {
             opened = new Reopening<>(schema, name, locate.apply(scope), this::open, ListPages::close);
         }
+        relearning = new Relearning(heap, opened::generation, this::findPages);
         pageSize = pages(null).pageSize;
     }
 
@@ -104,9 +104,9 @@ public final class HeapList<T> implements AutoCloseable {
         return new HeapList<>(schema, null, type, scope -> Parts.make(scope, ListPages.header(size, pageSize)));
     }
 
-    /** The list itself, to store in a field. The handle lasts until {@link #close}, or an expiry. */
+    /** The list itself, to store in a field. The handle lasts until {@link #close}, or an expiry, and keeps even a deleted list alive. */
     public Ref ref() {
-        return pages(null).header();
+        return opened.pin().header();
     }
 
     public int pageSize() {

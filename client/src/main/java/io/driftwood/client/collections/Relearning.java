@@ -3,23 +3,27 @@ package io.driftwood.client.collections;
 import io.driftwood.client.Driftwood;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
 /** What a program has learnt of a collection is void once its client has rejoined. The client's loop can't wait to learn it again. */
 final class Relearning {
     private final Driftwood heap;
+    private final IntSupplier generation;
     private final Runnable learn;
-    private volatile int learntAtRejoins;
+    private volatile int learntIn;
     private CompletableFuture<Void> latest = CompletableFuture.completedFuture(null);
 
-    Relearning(Driftwood heap, Runnable learn) {
+    /** @param generation see {@link Reopening#generation} */
+    Relearning(Driftwood heap, IntSupplier generation, Runnable learn) {
+        this.generation = generation;
         this.heap = heap;
         this.learn = learn;
-        learntAtRejoins = heap.rejoins();
+        learntIn = generation.getAsInt();
     }
 
     boolean isDueOnLoop() {
-        return learntAtRejoins != heap.rejoins() && !heap.mayBlock();
+        return learntIn != generation.getAsInt() && !heap.mayBlock();
     }
 
     /** Learns on a thread of its own, and then makes the call on the loop. */
@@ -35,9 +39,9 @@ final class Relearning {
     }
 
     private void learnAgain() {
-        int rejoins = heap.rejoins(); // Before, so that a rejoin meanwhile is not taken as covered.
+        int now = generation.getAsInt(); // Before, so that a rejoin meanwhile is not taken as covered.
         learn.run();
-        learntAtRejoins = rejoins;
+        learntIn = now;
     }
 
     private static void onNewThread(Runnable task) {

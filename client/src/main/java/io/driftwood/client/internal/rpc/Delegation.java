@@ -13,6 +13,9 @@ public final class Delegation {
     public final long object;
     public final long key;
 
+    /** Run on a loop when a check has failed. That may have been of other roots too. */
+    public volatile Runnable onDoubt = () -> {};
+
     /** Every grant stays true, so threads may overwrite each other's. */
     volatile @Nullable Grant grant;
 
@@ -36,6 +39,7 @@ public final class Delegation {
     }
 
     static CallFailure deleted(List<Delegation> roots) {
+        for (Delegation root : roots) root.onDoubt.run();
         return new CallFailure(
                 CallFailure.Kind.CLOSED, describe(roots) + " has been deleted: its root no longer points to it");
     }
