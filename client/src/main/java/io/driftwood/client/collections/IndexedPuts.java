@@ -3,8 +3,11 @@ package io.driftwood.client.collections;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.driftwood.client.ClosedException;
 import io.driftwood.client.DriftwoodException;
+import io.driftwood.client.ExpiredException;
 import io.driftwood.client.OverloadedException;
+import io.driftwood.client.RefusedException;
 import io.driftwood.client.typed.Context;
 import io.driftwood.client.typed.TypedScope;
 import io.driftwood.client.typed.TypedTransaction;
@@ -12,10 +15,12 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A scope's {@code putAll} in a map that has indexes. Any two of its entries may share a leaf in one of those, so side by side they would
- * conflict. It makes one transaction after another instead, each of as many entries as other writers let it.
+ * conflict. It makes one transaction after another instead, each of as many entries as other writers let it. An entry that the map
+ * refuses is found by halving, and does not keep its neighbours out.
  */
 final class IndexedPuts<V> {
     private static final int MAX_ENTRIES = 1024;
@@ -31,6 +36,9 @@ final class IndexedPuts<V> {
     private int done;
     private int most = MAX_ENTRIES;
     private int tried;
+    private int end;
+    private boolean hasSaved;
+    private @Nullable Throwable refusal;
 
     /** @param writes are encoded, and their keys differ */
     IndexedPuts(Pace pace, OpenedMap<V> map, Name name, Context caller, List<EntryWrite<V>> writes) {
@@ -39,20 +47,21 @@ final class IndexedPuts<V> {
         this.name = name;
         this.caller = caller;
         this.writes = writes;
+        end = writes.size();
     }
 
     CompletableFuture<Void> putTheRest() {
-        while (done < writes.size()) {
+        while (done < end) {
             CompletableFuture<Void> step = step();
             if (!step.isDone() || step.isCompletedExceptionally()) return step.thenCompose(none -> putTheRest());
         }
-        return Pace.DONE;
+        return refusal == null ? Pace.DONE : fail(refusal);
     }
 
     private CompletableFuture<Void> step() {
         tried = 0;
         Context context = Parts.forOneCall(caller);
-        Function<Context, CompletableFuture<Integer>> put = under -> most == 1 || done + 1 == writes.size()
+        Function<Context, CompletableFuture<Integer>> put = under -> most == 1 || done + 1 == end
                 ? map.writer().write(pace, under, writes.get(done)).thenApply(old -> 1)
                 : pace.transact((TypedScope) under, this::attempt);
         return Pace.DONE
@@ -61,6 +70,7 @@ final class IndexedPuts<V> {
                         : name.writeAsync(context, put))
                 .thenAccept(count -> {
                     done += count;
+                    hasSaved = true;
                     most = Math.min(MAX_ENTRIES, 2 * most);
                 })
                 .exceptionallyCompose(failure -> halveOrFail(Parts.cause(failure)));
@@ -70,27 +80,42 @@ final class IndexedPuts<V> {
         // The last attempt met a writer, and one with fewer entries is less likely to.
         if (tried > 1) most = tried / 2;
         int count = 0;
-        for (int bytes = 0; done + count < writes.size() && count < most && bytes < MAX_BYTES; count++) {
+        for (int bytes = 0; done + count < end && count < most && bytes < MAX_BYTES; count++) {
             EntryWrite<V> write = writes.get(done + count);
             bytes +=
                     write.key().length + Objects.requireNonNull(write.encoded()).sizeBytes();
         }
         tried = count;
-        return map.writer()
-                .inTransaction
-                .make(pace, tx, writes.subList(done, done + count))
-                .thenApply(old -> tried);
+        List<EntryWrite<V>> some = writes.subList(done, done + count);
+        TreeChanges changes = TreeChanges.of(map.merger(), tx);
+        return pace.after(changes.readCrowdedLeaves(
+                        some.stream().map(EntryWrite::key).toList()))
+                .thenCompose(
+                        read -> map.writer().inTransaction.make(pace, tx, some).thenApply(old -> some.size()));
     }
 
     private CompletableFuture<Void> halveOrFail(Throwable failure) {
-        if (tried > 1 && (SmallerLeaves.wouldHelp(failure) || failure instanceof OverloadedException)) {
+        boolean mayHaveSaved = failure instanceof DriftwoodException ours && ours.mayHaveTakenEffect();
+        hasSaved |= mayHaveSaved;
+        boolean isOfAnEntry = !mayHaveSaved
+                && !(failure instanceof RefusedException
+                        || failure instanceof ClosedException
+                        || failure instanceof ExpiredException);
+        if (tried > 1 && (isOfAnEntry || failure instanceof OverloadedException)) {
             most = tried / 2;
-            return Pace.DONE;
+        } else if (isOfAnEntry) {
+            if (refusal == null) refusal = failure;
+            // All the others may be refused too, one by one.
+            end = Math.min(end, ++done + MAX_ENTRIES);
+        } else {
+            return fail(failure);
         }
-        // Whatever becomes of an unknown write, the later ones have not been sent.
-        boolean isPartly = done > 0 || (failure instanceof DriftwoodException ours && ours.mayHaveTakenEffect());
+        return Pace.DONE;
+    }
+
+    private CompletableFuture<Void> fail(Throwable failure) {
         return failedFuture(
-                isPartly && failure instanceof RuntimeException unchecked
+                hasSaved && failure instanceof RuntimeException unchecked
                         ? Parts.afterSteps("putAll", unchecked)
                         : failure);
     }
