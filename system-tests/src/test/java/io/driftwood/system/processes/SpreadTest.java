@@ -13,6 +13,7 @@ import io.driftwood.client.collections.SpreadProgress;
 import io.driftwood.client.typed.Immutable;
 import io.driftwood.client.typed.Schema;
 import io.driftwood.client.typed.TypedScope;
+import io.driftwood.system.Commands;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -33,6 +34,7 @@ class SpreadTest extends ClusterCase {
     @Test
     void newShardsTakeTheirShareOfMapsThatAreInUse() {
         start(plan(3)).awaitSettled(PATIENCE);
+        Commands driftwood = new Commands(directory());
         Driftwood heap = connect();
         Schema schema = Schema.declare(heap, Order.class, Counter.class);
         TypedScope scope = schema.in(heap.scope(PATIENCE));
@@ -46,8 +48,8 @@ class SpreadTest extends ClusterCase {
         cluster().addNode();
         cluster().awaitSettled(PATIENCE);
         await("the program to hear of the new shards", () -> shardsOf(heap).size() > old.size());
-        driftwood().succeeds("status --dir cluster", "little or none of the map 'orders'. Run `driftwood spread`");
-        driftwood().fails("spread --dir cluster orders plain", "the root 'plain' is not a map");
+        driftwood.succeeds("status --dir cluster", "little or none of the map 'orders'. Run `driftwood spread`");
+        driftwood.fails("spread --dir cluster orders plain", "the root 'plain' is not a map");
 
         AtomicBoolean isOver = new AtomicBoolean();
         var writer = CompletableFuture.runAsync(
@@ -55,12 +57,12 @@ class SpreadTest extends ClusterCase {
                     for (int i = 0; !isOver.get(); i++) orders.put(scope, i % KEYS, new Order(-i));
                 },
                 Thread::startVirtualThread);
-        driftwood().succeeds("spread --dir cluster", "leaves moved.", "stay, since their values are mutable");
+        driftwood.succeeds("spread --dir cluster", "leaves moved.", "stay, since their values are mutable");
         isOver.set(true);
         writer.join();
         assertEquals(KEYS, (long)
                 scope.transact(tx -> orders.find(tx, BY_PORT, Range.all()).count()));
-        assertFalse(driftwood().succeeds("status --dir cluster").contains("driftwood spread"));
+        assertFalse(driftwood.succeeds("status --dir cluster").contains("driftwood spread"));
 
         SpreadProgress end = counters.spread((_, counter) -> counter, _ -> {});
         assertEquals(0, end.remaining() + end.withMutableValues() + end.passedOver());
