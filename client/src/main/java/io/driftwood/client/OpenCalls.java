@@ -53,7 +53,7 @@ final class OpenCalls {
             this.size = size;
         }
 
-        synchronized void giveBack() {
+        void giveBack() {
             if (isGivenBack) return;
             isGivenBack = true;
             if (groups.isEmpty()) ungroupedBytes.addAndGet(-size);
