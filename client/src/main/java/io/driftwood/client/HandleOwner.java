@@ -6,7 +6,7 @@ import io.driftwood.client.internal.rpc.Request;
 import io.driftwood.client.internal.rpc.SpanRecorder;
 import io.driftwood.wire.Refs;
 import java.lang.ref.Reference;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,12 +21,11 @@ final class HandleOwner {
     private static final String OF_FAILED_ATTEMPT =
             "a handle was used after the attempt at a transaction that gave it had failed";
 
-    private static final Ref[] NO_REFS = {};
     private static final int RELEASES_PER_TURN = 2048;
     private static final long RELEASE_GAP_NS = 100_000;
 
     final Engine engine;
-    final RootSet rootSet;
+    final RootSet rootSet = new RootSet();
     /** Set before any call that it is to see, whose way to the loop publishes it. */
     @Nullable
     SpanRecorder trace;
@@ -35,7 +34,6 @@ final class HandleOwner {
     /** Null unless it is for an attempt at a transaction, in that scope. */
     private @Nullable HandleOwner attemptIn;
 
-    private boolean hasEarlyHashes;
     private boolean hasChosenIds;
     /** Only the loop uses it. */
     private boolean hasHadAnswer;
@@ -43,8 +41,7 @@ final class HandleOwner {
     private volatile boolean closed;
     private volatile boolean failed;
     /** For an attempt at a transaction: its new objects, by name. */
-    private Ref[] created = NO_REFS;
-
+    private List<Ref> created = List.of();
     /** The owners of transactions that have committed in this one's scope, and close with it, as a linked list. */
     private @Nullable HandleOwner firstAdopted;
 
@@ -57,11 +54,6 @@ final class HandleOwner {
     private volatile @Nullable HandleOwner onFirstLoop;
 
     private HandleOwner(Engine engine, boolean automatic) {
-        this(engine, automatic, new RootSet());
-    }
-
-    private HandleOwner(Engine engine, boolean automatic, RootSet rootSet) {
-        this.rootSet = rootSet;
         this.engine = engine;
         this.automatic = automatic;
     }
@@ -72,7 +64,7 @@ final class HandleOwner {
 
     /** For an attempt at a transaction in this owner's scope. */
     HandleOwner forAttempt() {
-        HandleOwner attempt = new HandleOwner(engine, false, new RootSet(32));
+        HandleOwner attempt = scoped(engine);
         attempt.trace = trace;
         attempt.attemptIn = this;
         return attempt;
@@ -120,7 +112,7 @@ final class HandleOwner {
     /** On the loop, once no body can be declaring objects. See {@link Request#prefetch}. */
     int prefetch() {
         int sum = rootSet.isReleased() ? 1 : 0;
-        for (int i = 0; i < created.length && created[i] != null; i++) sum += (int) created[i].id;
+        for (int i = 0; i < created.size(); i++) sum += (int) created.get(i).id;
         return sum;
     }
 
@@ -175,7 +167,7 @@ final class HandleOwner {
 
     /** A handle on something that this owner holds. */
     Ref handle(long id) {
-        if (Refs.isName(id)) return created[Refs.slot(id)];
+        if (Refs.isName(id)) return created.get(Refs.slot(id));
         return automatic ? automatic(engine).copy(this, id) : new Ref(this, id);
     }
 
@@ -236,11 +228,17 @@ final class HandleOwner {
         if (rest != null) engine.loop.schedule(RELEASE_GAP_NS, () -> releaseFrom(rest));
     }
 
-    /** A handle on this attempt's next new object. It may take the name of one that was forgotten, whose handle nobody has been given. */
-    Ref declare(int name) {
-        if (name == created.length) created = Arrays.copyOf(created, Math.max(8, 2 * name));
-        created[name] = new Ref(this, Refs.name(name));
-        return created[name];
+    /** A handle on this attempt's next new object. */
+    Ref declare() {
+        if (created.isEmpty()) created = new ArrayList<>();
+        Ref declared = new Ref(this, Refs.name(created.size()));
+        created.add(declared);
+        return declared;
+    }
+
+    /** Takes back the latest declarations, whose handles nobody has been given. */
+    void forgetDeclaredFrom(int name) {
+        created.subList(name, created.size()).clear();
     }
 
     /** For a handle that has no id yet. */
@@ -250,7 +248,6 @@ final class HandleOwner {
         if (!isAttempt() || hasChosenIds)
             throw new BadArgumentException(
                     "until its commit, a handle has a hash only in the body of the transaction that makes its object");
-        hasEarlyHashes = true;
         pending.earlyHash = new EarlyHash(engine.first.earlyHashes.incrementAndGet());
         return pending.earlyHash;
     }
@@ -258,15 +255,15 @@ final class HandleOwner {
     /** This attempt's commit is about to leave, with these ids for its new objects. It may yet be planned again with others. */
     synchronized void choseIds(long[] ids) {
         hasChosenIds = true;
-        for (int i = 0; hasEarlyHashes && i < ids.length; i++) {
-            Ref made = created[i];
+        for (int i = 0; i < ids.length; i++) {
+            Ref made = created.get(i);
             if (made.earlyHash != null) made.earlyHash.publish(made.heap(), ids[i]);
         }
     }
 
     /** This attempt has committed, and these are its new objects. */
     void name(long[] ids) {
-        for (int i = 0; i < ids.length; i++) created[i].id = ids[i];
+        for (int i = 0; i < ids.length; i++) created.get(i).id = ids[i];
     }
 
     /** From now on the attempt's handles last as long as this owner's. */

@@ -13,10 +13,8 @@ import org.jspecify.annotations.Nullable;
 public abstract class ImageBuilder {
     private final long header;
 
-    private @Nullable HandleOwner owner;
-
-    /** By reference field: another scope's handle, or the draft of a part. The attempt's own handles go straight into the image. */
-    private @Nullable Object @Nullable [] later;
+    /** By reference field: a handle, the draft of a part, or null. */
+    private final @Nullable Object[] targets;
 
     /** All of the image but the contents of its byte fields, whose sizes are not known until the end. */
     private final byte[] image;
@@ -33,6 +31,7 @@ public abstract class ImageBuilder {
     /** The numbers must be within the limits that a {@link Draft} checks. */
     protected ImageBuilder(int type, int refs, int longs, int blobs, boolean isImmutable) {
         header = ObjectLayout.header(type, refs, longs, blobs) | (isImmutable ? ObjectLayout.IMMUTABLE : 0);
+        targets = new @Nullable Object[refs];
         image = new byte[ObjectLayout.dataOffset(header)];
         Bytes.putI64(image, 0, header);
     }
@@ -40,16 +39,9 @@ public abstract class ImageBuilder {
     /** Sets the fields, once. That runs the application's code, so the transaction calls it without its monitor, which the loop needs. */
     protected abstract void fill();
 
-    final void fillFor(HandleOwner attempt) {
-        owner = attempt;
-        fill();
-    }
-
     /** Once it has been filled. */
     final byte[] build(Maker maker, Ref object) {
-        @Nullable Object[] targets = later;
-        for (int field = 0; targets != null && field < targets.length; field++) {
-            if (targets[field] == null) continue;
+        for (int field = 0; field < targets.length; field++) {
             Ref target = targets[field] instanceof Draft part ? maker.createPart(object, part) : (Ref) targets[field];
             Bytes.putI64(image, ObjectLayout.refOffset(field), maker.idOf(target));
         }
@@ -57,20 +49,12 @@ public abstract class ImageBuilder {
     }
 
     public final void setRef(int field, @Nullable Ref value) {
-        int at = ObjectLayout.refOffset(View.checkField(field, ObjectLayout.refs(header), "reference"));
-        if (value == null) return;
-        if (value.owner == owner) Bytes.putI64(image, at, value.id);
-        else setLater(field, value);
+        targets[View.checkField(field, targets.length, "reference")] = value;
     }
 
     /** As {@link Draft#setPart}. */
     public final void setPart(int field, Draft part) {
-        setLater(View.checkField(field, ObjectLayout.refs(header), "reference"), part);
-    }
-
-    private void setLater(int field, Object target) {
-        if (later == null) later = new Object[ObjectLayout.refs(header)];
-        later[field] = target;
+        targets[View.checkField(field, targets.length, "reference")] = part;
     }
 
     public final void setLong(int field, long value) {

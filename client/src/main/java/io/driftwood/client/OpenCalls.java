@@ -53,7 +53,7 @@ final class OpenCalls {
             this.size = size;
         }
 
-        void giveBack() {
+        synchronized void giveBack() {
             if (isGivenBack) return;
             isGivenBack = true;
             if (groups.isEmpty()) ungroupedBytes.addAndGet(-size);

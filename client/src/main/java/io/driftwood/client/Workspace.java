@@ -146,7 +146,7 @@ class Workspace extends Readings<View> implements ImageBuilder.Maker {
         else
             created.declare(
                     place.neighbour == null ? place.where() : new Where(Where.Kind.NEAR, idOf(place.neighbour)));
-        return owner.declare(created.count() - 1);
+        return owner.declare();
     }
 
     /** Whatever gives a new object its image. */
@@ -178,6 +178,7 @@ class Workspace extends Readings<View> implements ImageBuilder.Maker {
             return declared;
         } catch (RuntimeException | Error refused) {
             created.forgetFrom(kept);
+            owner.forgetDeclaredFrom(kept);
             throw refused;
         }
     }

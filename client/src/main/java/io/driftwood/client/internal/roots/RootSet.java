@@ -32,16 +32,6 @@ public final class RootSet extends RootHolder {
     /** A scope that polls the same few objects for a long time should not grow. */
     private @Nullable RefFilter recent;
 
-    private final int firstCapacity;
-
-    public RootSet(int firstCapacity) {
-        this.firstCapacity = firstCapacity;
-    }
-
-    public RootSet() {
-        this(4);
-    }
-
     /** Brings the place for the next references into the cache. The result means nothing. */
     public int prefetch() {
         return size < last.length ? (int) last[size] + (int) last[last.length - 1] : 0;
@@ -89,7 +79,7 @@ public final class RootSet extends RootHolder {
             last = new long[CHUNK];
             at = 0;
         } else if (at == last.length) {
-            last = Arrays.copyOf(last, at == 0 ? firstCapacity : Math.min(CHUNK, Math.max(32, 2 * at)));
+            last = Arrays.copyOf(last, at == 0 ? 4 : Math.min(CHUNK, Math.max(32, 2 * at)));
         }
         last[at] = ref;
         size++;

@@ -408,23 +408,8 @@ public abstract class Request {
         return homes == null ? aim(index) : homes[index];
     }
 
-    final boolean isTarget(int index) {
-        return (uses[index] & 3) == Use.TARGET.ordinal();
-    }
-
     final Use use(int index) {
         return USES[uses[index] & 3];
-    }
-
-    /** L2: announces what it may store on that shard, of the others' objects. A hint never takes the place of such a reference. */
-    final void exportTo(int shard, RequestListener listener) {
-        byte[] bytes = ops.array();
-        for (int i = 0; i < count; i++) {
-            int use = uses[i] & 3;
-            if (use != Use.VALUE.ordinal() && use != Use.PUT.ordinal()) continue;
-            long ref = Bytes.i64(bytes, uses[i] >>> 2);
-            if (Refs.shard(ref) != shard) listener.exporting(ref, use == Use.PUT.ordinal());
-        }
     }
 
     /** What the request says in place of a target: the target itself, or a hint. */

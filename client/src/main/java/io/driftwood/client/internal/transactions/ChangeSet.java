@@ -27,8 +27,9 @@ public record ChangeSet(List<Access> reads, List<Access> writes, NewObjects crea
 
     /** About how much its writes and new objects take. */
     public long writtenBytes() {
-        long bytes = created.bytes();
+        long bytes = 0;
         for (int i = 0; i < writes.size(); i++) bytes += writes.get(i).minBytes();
+        for (int name = 0; name < created.count(); name++) bytes += created.image(name).length;
         return bytes;
     }
 

@@ -8,6 +8,7 @@ import io.driftwood.wire.CommitWriter;
 import io.driftwood.wire.Invariants;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Refs;
+import io.driftwood.wire.Writer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -16,7 +17,6 @@ import java.util.List;
 /** Writes a plan's guards, edits and puts into its requests, in the order that {@link CommitWriter} asks for. */
 final class CommitEncoder {
     private static final int NAME_BITS = 20;
-    private static final int MAX_FEW = 16;
 
     private final NewObjects created;
     private final long[] blanks;
@@ -35,21 +35,7 @@ final class CommitEncoder {
             Invariants.check(blanks[name] != Refs.NULL, "X1: every new object has a blank");
             puts[name] = ((blanks[name] >>> Refs.GENERATION_BITS) << NAME_BITS) | name;
         }
-        sort(puts);
-    }
-
-    /** The JDK's takes three times as long to get going as an insertion sort takes for a few. */
-    private static void sort(long[] values) {
-        if (values.length > MAX_FEW) {
-            Arrays.sort(values);
-            return;
-        }
-        for (int next = 1; next < values.length; next++) {
-            long value = values[next];
-            int at = next;
-            for (; at > 0 && values[at - 1] > value; at--) values[at] = values[at - 1];
-            values[at] = value;
-        }
+        Arrays.sort(puts);
     }
 
     void writeGuardsAndEdits(List<Access> guards, List<Access> edits, Request request) {
@@ -77,7 +63,7 @@ final class CommitEncoder {
     }
 
     int bytesOfAllPuts() {
-        return 1 + Long.BYTES * puts.length + (int) created.bytes();
+        return bytesOfPuts(0, puts.length);
     }
 
     private int firstPutFrom(int shard) {
@@ -111,16 +97,14 @@ final class CommitEncoder {
      * @param hasAllPuts whether the request holds and exports every one of those blanks anyway, as a put
      */
     static void writeImage(Request request, byte[] image, long[] blanks, boolean hasAllPuts) {
-        int to = request.ops.reserve(image.length);
-        byte[] bytes = request.ops.array();
-        System.arraycopy(image, 0, bytes, to, image.length);
-        // From the image, since the processor would wait for the copy to reach its cache.
-        int end = ObjectLayout.refOffset(ObjectLayout.refs(Bytes.i64(image, 0)));
-        for (int at = ObjectLayout.refOffset(0); at < end; at += Long.BYTES) {
-            long ref = Bytes.i64(image, at);
+        Writer out = request.ops;
+        int at = out.length() + ObjectLayout.refOffset(0);
+        byte[] bytes = out.raw(image, 0, image.length).array();
+        for (int left = ObjectLayout.refs(Bytes.i64(image, 0)); left > 0; left--, at += Long.BYTES) {
+            long ref = Bytes.i64(bytes, at);
             boolean isName = Refs.isName(ref);
-            if (isName) Bytes.putI64(bytes, to + at, blanks[Refs.slot(ref)]);
-            if (isName ? !hasAllPuts : ref != Refs.NULL) request.noteRefAt(to + at, Use.VALUE);
+            if (isName) Bytes.putI64(bytes, at, blanks[Refs.slot(ref)]);
+            if (isName ? !hasAllPuts : ref != Refs.NULL) request.noteRefAt(at, Use.VALUE);
         }
     }
 }

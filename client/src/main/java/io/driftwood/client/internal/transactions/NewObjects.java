@@ -18,10 +18,6 @@ public final class NewObjects {
 
     private int count;
 
-    // Of those that have been defined.
-    private int defined;
-    private long bytes;
-
     /** Is told the ids that they will have, each time that a commit is about to be sent. */
     final Consumer<long[]> beforeCommit;
 
@@ -50,11 +46,7 @@ public final class NewObjects {
     }
 
     public void forgetFrom(int name) {
-        for (; count > name; count--) {
-            if (!isDefined(count - 1)) continue;
-            defined--;
-            bytes -= image(count - 1).length;
-        }
+        count = name;
     }
 
     public boolean isDefined(int name) {
@@ -62,12 +54,8 @@ public final class NewObjects {
     }
 
     public boolean areAllDefined() {
-        return defined == count;
-    }
-
-    /** Of all the images. */
-    long bytes() {
-        return bytes;
+        for (int name = 0; name < count; name++) if (images[name] == null) return false;
+        return true;
     }
 
     public byte[] image(int name) {
@@ -75,9 +63,6 @@ public final class NewObjects {
     }
 
     public void setImage(int name, byte[] image) {
-        byte[] before = images[name];
-        if (before == null) defined++;
-        bytes += image.length - (before == null ? 0 : before.length);
         images[name] = image;
     }
 
@@ -96,8 +81,6 @@ public final class NewObjects {
         System.arraycopy(places, 0, copy.places, 0, count);
         System.arraycopy(images, 0, copy.images, 0, count);
         copy.count = count;
-        copy.defined = defined;
-        copy.bytes = bytes;
         return copy;
     }
 }

@@ -13,10 +13,10 @@ final class ShapeRefusals {
     /** A guard's field was there when it was read, so that is a conflict. An edit's is marked, since it has yet to be proved. */
     static CallFailure interpret(CallFailure failure, CommitPlan.Portion portion, ForwardingCache forwarding) {
         if (failure.kind() != CallFailure.Kind.BAD_ARGUMENT) return failure;
-        for (Access guard : portion.guards)
+        for (Access guard : portion.guards())
             if (isOf(failure.message(), guard, forwarding))
                 return new CallFailure(CallFailure.Kind.CONFLICT, "an object had lost a field since it was read");
-        for (Access edit : portion.edits)
+        for (Access edit : portion.edits())
             if (isOf(failure.message(), edit, forwarding)) return failure.at(new Obstacle.Misfit(edit.object()));
         return failure;
     }
