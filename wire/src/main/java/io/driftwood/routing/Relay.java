@@ -72,7 +72,7 @@ final class Relay {
     private void toNode(Neighbor sender, int node, RelayedMessage onward) {
         RoutedLink route = node == envelopes.self() ? null : routes.to(node);
         boolean hasGone = route != null && send(route.direct, onward);
-        boolean isLost = route == null || route.direct.isSilent();
+        boolean isLost = route == null || routes.isLost(route.direct);
         if (hasGone && !isLost) return;
         var news = new UnreachableMessage(envelopes.self(), node);
         if (isLost) {
@@ -93,7 +93,7 @@ final class Relay {
 
     /** N5: senders are told before they next send, so that a write to a dead node is still refused. */
     void lost(Neighbor destination) {
-        if (!destination.isDestination) return;
+        if (!destination.isDestination || !routes.isLost(destination)) return;
         destination.isDestination = false;
         var news = new UnreachableMessage(envelopes.self(), destination.node);
         for (Neighbor sender : senders) if (sender != destination) envelopes.send(sender, news);
