@@ -9,10 +9,11 @@ import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.RelayMessage;
 import io.driftwood.wire.message.RelayedMessage;
 import io.driftwood.wire.message.UnreachableMessage;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
 
 /** A node's passing on of others' frames. It uses only direct links, so a frame is relayed once at most. */
 final class Relay {
@@ -21,7 +22,9 @@ final class Relay {
     private final KeyCheck keys;
     private final RelayQueues queues;
 
-    private final List<Neighbor> senders = new ArrayList<>();
+    /** For each node, those who have sent to it through us since they were last told that we had lost it. */
+    private final Map<Neighbor, Set<Neighbor>> senders = new LinkedHashMap<>();
+
     /** One for each connection at most. */
     private final Map<Party, Neighbor> programs = new HashMap<>();
 
@@ -50,8 +53,6 @@ final class Relay {
             if (program != null) envelopes.send(program, onward);
             return;
         }
-        if (!sender.isSender) senders.add(sender);
-        sender.isSender = true;
         toNode(sender, message.to(), onward);
     }
 
@@ -71,6 +72,8 @@ final class Relay {
 
     private void toNode(Neighbor sender, int node, RelayedMessage onward) {
         RoutedLink route = node == envelopes.self() ? null : routes.to(node);
+        if (route != null)
+            senders.computeIfAbsent(route.direct, to -> new LinkedHashSet<>()).add(sender);
         boolean hasGone = route != null && send(route.direct, onward);
         boolean isLost = route == null || routes.isLost(route.direct);
         if (hasGone && !isLost) return;
@@ -85,7 +88,6 @@ final class Relay {
     }
 
     private boolean send(Neighbor node, RelayedMessage onward) {
-        node.isDestination = true;
         byte type = onward.inner().array()[onward.inner().position()];
         if (onward.from() < 0 || type == MessageType.PASSED_READ.code()) node.hurry();
         return queues.send(node, new Party(onward.from(), onward.loop()), onward, onward.inner());
@@ -93,15 +95,14 @@ final class Relay {
 
     /** N5: senders are told before they next send, so that a write to a dead node is still refused. */
     void lost(Neighbor destination) {
-        if (!destination.isDestination || !routes.isLost(destination)) return;
-        destination.isDestination = false;
+        Set<Neighbor> untold = routes.isLost(destination) ? senders.remove(destination) : null;
+        if (untold == null) return;
         var news = new UnreachableMessage(envelopes.self(), destination.node);
-        for (Neighbor sender : senders) if (sender != destination) envelopes.send(sender, news);
+        for (Neighbor sender : untold) if (sender != destination) envelopes.send(sender, news);
     }
 
     void disconnected(Neighbor neighbor) {
-        if (neighbor.isSender) senders.remove(neighbor);
-        neighbor.isSender = false;
+        for (Set<Neighbor> each : senders.values()) each.remove(neighbor);
         programs.remove(neighbor.program, neighbor);
     }
 }

@@ -25,6 +25,9 @@ final class RoutedLink implements ForwardingLink {
     /** When the node last answered a program's request over the direct link, while that was silent. */
     long answeredNs;
 
+    /** From when a relay gave up on the node, until a later ping has come back through one. */
+    boolean isInDoubt;
+
     long doubtedNs;
     long probedNs;
     /** When a ping through a relay last showed the direct link to be cut, and not just slow. */
@@ -71,6 +74,11 @@ final class RoutedLink implements ForwardingLink {
     @Nullable
     Neighbor relay() {
         return relay;
+    }
+
+    void doubt(long nowNs) {
+        isInDoubt = true;
+        doubtedNs = nowNs;
     }
 
     void goThrough(@Nullable Neighbor next) {

@@ -99,7 +99,7 @@ public abstract class Router implements Network {
         // once.
         long lateNs = Math.max(0, nowNs - tickDueNs);
         neighbors.tick(this::lost, nowNs - lateNs);
-        routes.tick(nowNs);
+        routes.tick(this::lost, nowNs);
     }
 
     /** It has fallen silent, or lost its connection. */
