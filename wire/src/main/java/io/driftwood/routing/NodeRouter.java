@@ -58,10 +58,23 @@ public final class NodeRouter extends Router {
     public void receive(MessageType type, Link from, Reader body) {
         switch (type) {
             case PING -> neighbors.of(from).pinged(PingMessage.read(body), loop.nanoTime());
-            case RELAY -> relay.forward(neighbors.of(from), RelayMessage.read(body));
+            case RELAY -> {
+                RelayMessage message = RelayMessage.read(body);
+                relay.forward(neighborOf(from, message.from()), message);
+            }
             case DEFERRED -> receiveDeferred(from, DeferredMessage.read(body));
             default -> receiveFromNode(type, from, body);
         }
+    }
+
+    /** @param party who a frame says is at the link's far end. A program is not believed */
+    private Neighbor neighborOf(Link link, int party) {
+        Neighbor neighbor = neighbors.of(link);
+        boolean isKnown = neighbor.twin != null && neighbor.twin.node == party;
+        if (isKnown || link.role() != Link.Role.NODE) return neighbor;
+        RoutedLink route = routes.to(party);
+        neighbor.twin = route == null ? null : route.direct;
+        return neighbor;
     }
 
     /** The answer goes by our own route to the sender, where it can share packets with our other frames. */
@@ -87,7 +100,7 @@ public final class NodeRouter extends Router {
 
     @Override
     void deliver(MessageType type, int group, Link through, RelayedMessage message) {
-        Neighbor back = neighbors.of(through);
+        Neighbor back = neighborOf(through, message.relay()).wayBack();
         if (type == MessageType.PING) {
             answer(PingMessage.read(message.inner()), back, message);
             return;
