@@ -85,6 +85,20 @@ class OverloadTest {
         }
     }
 
+    /** Among hundreds of nodes there is always one. */
+    @Test
+    void oneOverloadedShardOfManyCostsOnlyTheWorkThatNeedsIt() {
+        try (var timed = new TimedCluster(32, 2, 256, CostModel.ORDINARY, 1)) {
+            timed.offer(6000);
+            timed.run(SECOND);
+            timed.cluster.machines().getLast().host().makeRequestsCostlier(500);
+            timed.run(2 * SECOND);
+            ReplanTimes times = timed.run(2 * SECOND);
+            assertTrue(times.refused() > 0);
+            assertTrue(times.done() > 0.8 * 2 * 6000, () -> times.done() + " were done");
+        }
+    }
+
     @Test
     void tenThousandAtOnceAreAllDone() {
         try (var timed = new TimedCluster(4, 1, 4096, SLOW_NODES, 1)) {

@@ -37,6 +37,9 @@ final class LoadShedder {
     /** A shorter wait is no proof of an overload by itself, however short a call's deadline is. */
     private static final long MIN_HOPELESS_NS = 1000 * MS;
 
+    /** To refuse work everywhere, for shards that get less of it than this, would lose far more than it saved. */
+    private static final double MIN_DELAYED_SHARE = 0.125;
+
     private enum State {
         FLOWING,
         QUEUEING,
@@ -86,10 +89,11 @@ final class LoadShedder {
      * At each tick, with what all sessions have together.
      *
      * @param begunWaitNs the longest wait of a commit or a later read. It may have begun at any shard, so it counts at all
+     * @param delayedShare how much of the program's work goes to the shards at which such requests wait
      */
-    void review(int requests, long newWorkWaitNs, long begunWaitNs, long nowNs) {
+    void review(int requests, long newWorkWaitNs, long begunWaitNs, double delayedShare, long nowNs) {
         this.requests = requests;
-        this.begunWaitNs = begunWaitNs;
+        this.begunWaitNs = delayedShare < MIN_DELAYED_SHARE ? 0 : begunWaitNs;
         if (isShedding(nowNs)) return;
         if (resolved != reviewedResolved) progressNs = nowNs;
         reviewedResolved = resolved;
@@ -129,7 +133,7 @@ final class LoadShedder {
     }
 
     private boolean isTooLong(Lane lane, long timeLeftNs, long nowNs) {
-        long waitedNs = Math.max(lane.newWorkWaitNs(nowNs), begunWaitNs);
+        long waitedNs = Math.max(lane.newWorkWaitNs(nowNs), Math.max(lane.begunWaitNs(nowNs), begunWaitNs));
         if (waitedNs < QUEUE_NS) return false;
         // Behind the oldest there may be several times as much as has gone meanwhile.
         long expectedNs = Math.max(waitedNs, lane.drainNs());

@@ -27,6 +27,10 @@ final class SessionQueues {
     private final int shard;
     private final Map<Bottleneck, CallFailure> overloads = new EnumMap<>(Bottleneck.class);
 
+    // Since it was last seen with no begun work waiting: its own arrivals, and what all sessions had had by then.
+    private long arrivals;
+    private long earlierArrivalsOfAll;
+
     SessionQueues(ProgramLoop loop, ShardSessions sessions, int shard) {
         this.loop = loop;
         this.sessions = sessions;
@@ -38,6 +42,8 @@ final class SessionQueues {
     /** What keeps the request out, beside so many that wait elsewhere to be tried again; or null. */
     @Nullable
     CallFailure refusal(Request request, int parked) {
+        arrivals++;
+        sessions.arrivals++;
         if (size() + parked >= MAX_QUEUED) return reached(Limit.QUEUED_REQUESTS);
         if (bytes() > MAX_QUEUED_BYTES) return reached(Limit.QUEUED_REQUEST_BYTES);
         if (sessions.isOverItsShare(bytes()))
@@ -102,6 +108,14 @@ final class SessionQueues {
 
     long newWorkWaitNs() {
         return Math.max(reads.newWorkWaitNs(loop.now()), writes.newWorkWaitNs(loop.now()));
+    }
+
+    /** This shard's share of the program's requests since begun work began to wait for it, or 0 if none does. */
+    double reviewDelayedShare() {
+        if (begunWaitNs() > 0) return (double) arrivals / Math.max(1, sessions.arrivals - earlierArrivalsOfAll);
+        arrivals = 0;
+        earlierArrivalsOfAll = sessions.arrivals;
+        return 0;
     }
 
     long begunWaitNs() {

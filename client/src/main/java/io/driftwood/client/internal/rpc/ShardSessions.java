@@ -78,6 +78,9 @@ public final class ShardSessions {
 
     int offeredThisTurn;
 
+    /** Every request that has come to any session, refused or not. */
+    long arrivals;
+
     /** Whether the latest flush has left new work for the next turn. */
     boolean hasWorkLeft;
 
@@ -261,6 +264,7 @@ public final class ShardSessions {
         int requests = 0;
         long newWorkWaitNs = 0;
         long begunWaitNs = 0;
+        double delayedShare = 0;
         for (int i = 0; i < watched.size(); i++) {
             midTurn();
             ShardSession session = watched.get(i);
@@ -268,10 +272,11 @@ public final class ShardSessions {
             requests += session.outstanding();
             newWorkWaitNs = Math.max(newWorkWaitNs, session.queues.newWorkWaitNs());
             begunWaitNs = Math.max(begunWaitNs, session.queues.begunWaitNs());
+            delayedShare += session.queues.reviewDelayedShare();
             if (session.watched) watched.set(kept++, session);
         }
         watched.subList(kept, watched.size()).clear();
-        shedder.review(requests, newWorkWaitNs, begunWaitNs, loop.now());
+        shedder.review(requests, newWorkWaitNs, begunWaitNs, delayedShare, loop.now());
         ticking = kept > 0;
         if (ticking) loop.after(TICK_NS, this::tick);
     }
