@@ -15,6 +15,9 @@ import java.util.function.IntPredicate;
  * reach other rows, so it needs a link for each row, and not for each node. Nobody has to agree on the grid.
  */
 final class RelayGroups {
+    /** Each that is passed over is pinged. If so many are poor, it is the network or the sender that is slow. */
+    private static final int MAX_TRIED = 3;
+
     private final Map<Integer, List<Integer>> groupOf = new HashMap<>();
     private final Set<Integer> slow = new HashSet<>();
     private final int self;
@@ -41,14 +44,24 @@ final class RelayGroups {
         column = self < 0 ? -self : groupOf.getOrDefault(self, List.of(self)).indexOf(self);
     }
 
-    /** The node at which this sender's frames enter the node's group. It is that node itself if they go direct. */
-    int entryFor(int node, IntPredicate isUsable) {
+    /**
+     * The node at which this sender's frames enter the node's group. It is that node itself if they go direct. A poor relay is better
+     * than none, which would make a link of each of the group's nodes.
+     */
+    int entryFor(int node, IntPredicate isGood, IntPredicate isHeard) {
         List<Integer> group = groupOf.get(node);
         if (group == null || group.contains(self)) return node;
-        for (int i = 0; i < group.size(); i++) {
+        int good = first(group, MAX_TRIED, entry -> entry == node || (!slow.contains(entry) && isGood.test(entry)));
+        if (good != 0) return good;
+        return first(group, group.size(), entry -> entry == node || (!slow.contains(entry) && isHeard.test(entry)));
+    }
+
+    /** From this sender's own column on; or 0. */
+    private int first(List<Integer> group, int tries, IntPredicate isFit) {
+        for (int i = 0; i < tries; i++) {
             int entry = group.get(Math.floorMod(column + i, group.size()));
-            if (entry == node || (!slow.contains(entry) && isUsable.test(entry))) return entry;
+            if (isFit.test(entry)) return entry;
         }
-        return node;
+        return 0;
     }
 }

@@ -28,7 +28,7 @@ class OverloadTest {
 
     @Test
     void nodesThatAreOfferedTwiceTheirRateKeepToIt() {
-        survivesTwice(6000, 8000, new TimedCluster(4, 2, 4096, SLOW_NODES, 1));
+        survivesTwice(6000, 11_000, new TimedCluster(4, 2, 4096, SLOW_NODES, 1));
     }
 
     @Test
@@ -38,13 +38,13 @@ class OverloadTest {
 
     @Test
     void soDoManyPlannersOnManyNodes() {
-        survivesTwice(5000, 7000, new TimedCluster(12, 8, 1024, MANY_SLOW_NODES, 1));
+        survivesTwice(5000, 10_000, new TimedCluster(12, 8, 1024, MANY_SLOW_NODES, 1));
     }
 
     /** The rates above are the highest with a short p99. These are about the most that gets done, however late. */
     @Test
     void nodesThatAreOfferedTwiceTheirLimitKeepToIt() {
-        survivesTwice(6000, 10_500, new TimedCluster(4, 2, 4096, SLOW_NODES, 1));
+        survivesTwice(6000, 16_000, new TimedCluster(4, 2, 4096, SLOW_NODES, 1));
     }
 
     @Test
@@ -54,7 +54,7 @@ class OverloadTest {
 
     @Test
     void soDoManyPlannersOnManyNodesAtTwiceTheirLimit() {
-        survivesTwice(5000, 9000, new TimedCluster(12, 8, 1024, MANY_SLOW_NODES, 1));
+        survivesTwice(5000, 15_000, new TimedCluster(12, 8, 1024, MANY_SLOW_NODES, 1));
     }
 
     private static void survivesTwice(int usualPerS, int highestPerS, TimedCluster timed) {

@@ -12,6 +12,7 @@ import io.driftwood.routing.FrameHandler;
 import io.driftwood.routing.NodeRouter;
 import io.driftwood.routing.ProgramRouter;
 import io.driftwood.routing.Router;
+import io.driftwood.routing.RoutingMeter;
 import io.driftwood.simulator.world.CostModel;
 import io.driftwood.simulator.world.SeededRandom;
 import io.driftwood.simulator.world.SimulatedNetwork;
@@ -26,6 +27,7 @@ import io.driftwood.wire.Writer;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -64,7 +66,28 @@ class RelayGroupsTest {
         assertTrue(answered > (world.nowNs() - 100 * MS) * framesPerSecond / SECOND, answered + " were answered");
     }
 
-    private void startNode(NodeEntry node) {
+    /** As on machines whose hosts take the processor away. A route that went direct at each stall would make every line long. */
+    @Test
+    void routesKeepToRelaysThoughATenthOfTheNodesKeepStalling() {
+        world.allowEvents(Long.MAX_VALUE);
+        for (NodeEntry node : nodes) {
+            SimulatedProcess process = startNode(node);
+            if (random.nextInt(10) == 0) new Stalls(60 * MS, 40 * MS).afflict(process, world, random);
+        }
+        RoutingMeter meter = startProgram(15_000).meter();
+        world.runFor(2 * SECOND);
+        long changes = meter.routeChanges();
+        int fewestRelayed = NODES;
+        for (int sample = 0; sample < 300; sample++) {
+            world.runFor(10 * MS);
+            fewestRelayed = Math.min(fewestRelayed, meter.relayedRoutes());
+        }
+        assertNull(world.violation());
+        assertTrue(fewestRelayed >= 0.85 * NODES, fewestRelayed + " were relayed");
+        assertTrue(meter.routeChanges() - changes < 2 * NODES, meter.routeChanges() - changes + " changes");
+    }
+
+    private SimulatedProcess startNode(NodeEntry node) {
         SimulatedProcess process = net.host(node.address()).start(random.split());
         FrameHandler echo = (_, _, from, _) -> from.send(new Writer().begin(MessageType.MAP, 0));
         var router = new NodeRouter(process, process, new MemoryBudget(), (_, _) -> true, echo);
@@ -75,14 +98,16 @@ class RelayGroupsTest {
             if (Router.takes(type)) router.receive(type, from, frame);
             else echo.handle(type, group, router.answering(from), frame);
         });
+        return process;
     }
 
-    private void startProgram(int framesPerSecond) {
+    private Router startProgram(int framesPerSecond) {
         SimulatedProcess process = net.addHost("program", Link.Role.PROGRAM).start(random.split());
         var router = new ProgramRouter(process, process, (_, _, _, _) -> answered++, _ -> {});
         router.identify(1, 0, 0);
         begin(process, router, router::receive);
         askForEver(process, router, SECOND / framesPerSecond);
+        return router;
     }
 
     private void askForEver(SimulatedProcess process, Router router, long gapNs) {
