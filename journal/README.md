@@ -174,6 +174,7 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | [A steadier search](steady-search.md) | Walk a staircase of probes, and do not bisect | One bad probe moved the answer by a third |
 | [Decoding an entry once](decode-once.md) | The look-ahead skips the references of puts | It gained 9 to 11% of applying, and five other designs gained nothing |
 | [Routes that hold](routes-hold.md) | Urgent links get three turns in four, and patience counts the line | On 400 simulated routers, p99 fell from 175 ms to 61 |
+| [Relays through stalls](relays-through-stalls.md) | A silent relay is replaced by the next, with no wait for a ping | 400 real nodes still collapsed; in the simulation that shows it, a node's question fell from 509 ms to 67 |
 | [Congestion](congestion.md) | A process has a budget of packets only once it has seen a queue | With a round trip of 1 ms, a simulated p99 fell from 24 ms to 9.4 |
 
 ## Testing

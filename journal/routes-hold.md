@@ -43,7 +43,7 @@ Background links wait longer, and nodes take to their groups more slowly. That w
 
 ## The question for machines
 
-It is written before any is borrowed. **Is the collapse gone?** Do 400 nodes with 2,000 orders each do the whole of 100,000, 417,000 and 833,000 replans a second, for a minute each, with no urgent link waiting over 10 ms for its turn?
+[The answer was no](relays-through-stalls.md). It was written before any was borrowed. **Is the collapse gone?** Do 400 nodes with 2,000 orders each do the whole of 100,000, 417,000 and 833,000 replans a second, for a minute each, with no urgent link waiting over 10 ms for its turn?
 
 One machine can't say. The simulator has never shown the lasting collapse, and the real tunnel's delay has little to do with what a process sends. The run also tests [the rule for when there is a budget](congestion.md), which has not met a real slow network.
 
