@@ -1,9 +1,11 @@
 package io.driftwood.admin;
 
+import io.driftwood.client.View;
 import io.driftwood.client.typed.Component;
 import io.driftwood.wire.Bytes;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Refs;
+import io.driftwood.wire.Writer;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -14,6 +16,22 @@ import org.jspecify.annotations.Nullable;
 
 /** An object's fields, read from its bytes. */
 public record ObjectImage(byte[] image) {
+    public static ObjectImage of(View view) {
+        Writer out = new Writer()
+                .i64(ObjectLayout.header(view.type(), view.refCount(), view.longCount(), view.bytesCount()));
+        for (int field = 0; field < view.refCount(); field++) out.i64(view.getId(field));
+        for (int field = 0; field < view.longCount(); field++) out.i64(view.getLong(field));
+        List<byte[]> blobs =
+                IntStream.range(0, view.bytesCount()).mapToObj(view::getBytes).toList();
+        int end = 0;
+        for (byte[] blob : blobs) {
+            end += blob.length;
+            out.i32(end);
+        }
+        for (byte[] blob : blobs) out.raw(blob, 0, blob.length);
+        return new ObjectImage(out.toArray());
+    }
+
     private long header() {
         return Bytes.i64(image, 0);
     }

@@ -4,24 +4,22 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
 import io.driftwood.admin.CommandException;
-import io.driftwood.admin.ObjectImage;
-import io.driftwood.admin.Types;
-import io.driftwood.client.Scope;
-import io.driftwood.client.typed.Declaration;
 import io.driftwood.embedded.OpenBackup;
-import io.driftwood.wire.Bytes;
-import io.driftwood.wire.ObjectLayout;
-import io.driftwood.wire.Refs;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
 import java.time.temporal.Temporal;
-import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Consumer;
+import org.agrona.collections.LongHashSet;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -30,41 +28,76 @@ final class ExportCommand implements Runnable {
     @Option(names = "--from", required = true, paramLabel = "DIR", description = "What `backup` made.")
     private Path from = Path.of("");
 
+    @Option(names = "--map", paramLabel = "ROOT", description = "Prints that map's keys and values instead.")
+    private @Nullable String map;
+
+    @Option(names = "--since", paramLabel = "DIR", description = "An earlier backup. Prints only what differs from it.")
+    private @Nullable Path since;
+
     private final ObjectMapper json = new ObjectMapper()
             .registerModule(new SimpleModule()
                     .addSerializer(Temporal.class, ToStringSerializer.instance)
                     .addSerializer(Duration.class, ToStringSerializer.instance));
 
-    /** Of the messages whose cells have been printed, and which are yet to be. */
-    private final Map<Long, Integer> messageTypes = new HashMap<>();
-
-    record Root(String root, String ref) {}
+    private final MessageDigest sha = newDigest();
 
     @Override
     public void run() {
         var out = new PrintStream(new BufferedOutputStream(System.out, 1 << 16), false, StandardCharsets.UTF_8);
-        try (OpenBackup backup = OpenBackup.open(from);
-                Scope scope = backup.heap().scope()) {
-            var types = new Types(Declaration.inHeap(scope));
-            Map<String, Long> roots = GetCommand.roots(scope);
-            roots.forEach((name, id) -> out.println(line(new Root(name, Refs.format(id)))));
-            backup.trace(
-                    roots.values().stream().mapToLong(id -> id).toArray(),
-                    (image, id) -> out.println(line(new ObjectImage(withOwnType(image, id)).toTree(id, types))));
+        try (OpenBackup later = OpenBackup.open(from);
+                OpenBackup earlier = since == null ? null : OpenBackup.open(since)) {
+            if (earlier == null) exportLater(later, each -> out.println(line(each)));
+            else printChanges(earlier, later, out);
         }
         out.flush();
         if (System.out.checkError())
             throw new CommandException("the export is not whole, since its output could not be written");
     }
 
-    /** A message's type is kept in its cell, which is the only way to it. */
-    private byte[] withOwnType(byte[] image, long id) {
-        var object = new ObjectImage(image);
-        long header = Bytes.i64(image, 0);
-        if (ObjectLayout.type(header) == ObjectLayout.CELL) messageTypes.put(object.ref(1), (int) object.number(0));
-        Integer type = messageTypes.remove(id);
-        if (type != null) Bytes.putI64(image, 0, ObjectLayout.withType(header, type));
-        return image;
+    /** False if it lacks the map. */
+    private boolean export(OpenBackup backup, Consumer<Map<String, @Nullable Object>> out) {
+        var lines = new ExportLines(backup, out);
+        if (map != null) return lines.ofMap(map);
+        lines.ofHeap();
+        return true;
+    }
+
+    private void exportLater(OpenBackup backup, Consumer<Map<String, @Nullable Object>> out) {
+        if (!export(backup, out)) throw new CommandException(from + " has no root '" + map + "'");
+    }
+
+    /** It keeps only digests in memory, and goes through the earlier backup twice instead. */
+    private void printChanges(OpenBackup earlier, OpenBackup later, PrintStream out) {
+        var oldLines = new LongHashSet();
+        var subjects = new LongHashSet();
+        export(earlier, each -> oldLines.add(digest(line(each))));
+        exportLater(later, each -> {
+            subjects.add(digest(subjectOf(each).toString()));
+            String text = line(each);
+            if (!oldLines.contains(digest(text))) out.println(text);
+        });
+        export(earlier, each -> {
+            var subject = subjectOf(each);
+            if (!subjects.contains(digest(subject.toString())))
+                out.println(line(ExportLines.line(subject.getKey(), subject.getValue(), "gone", true)));
+        });
+    }
+
+    private static Map.Entry<String, @Nullable Object> subjectOf(Map<String, @Nullable Object> line) {
+        return line.entrySet().iterator().next();
+    }
+
+    private long digest(String text) {
+        return ByteBuffer.wrap(sha.digest(text.getBytes(StandardCharsets.UTF_8)))
+                .getLong();
+    }
+
+    private static MessageDigest newDigest() {
+        try {
+            return MessageDigest.getInstance("SHA-256");
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException(e);
+        }
     }
 
     private String line(Object value) {

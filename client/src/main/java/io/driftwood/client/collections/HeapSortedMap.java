@@ -1,5 +1,6 @@
 package io.driftwood.client.collections;
 
+import io.driftwood.client.HeapView;
 import io.driftwood.client.Ref;
 import io.driftwood.client.typed.Context;
 import io.driftwood.client.typed.Schema;
@@ -37,6 +38,16 @@ public final class HeapSortedMap<K, V> extends HeapMap<K, V> {
     public static <K, V> HeapSortedMap<K, V> create(
             Schema schema, Class<K> keyType, Class<V> valueType, Index<V, ?>... indexes) {
         return new HeapSortedMap<>(schema, Parts::make, keyType, valueType, List.of(indexes));
+    }
+
+    @Override
+    HeapMap<K, V> like(Schema types, Locator where, Class<K> keyType, Class<V> valueType, List<Index<V, ?>> indexes) {
+        return new HeapSortedMap<>(types, where, keyType, valueType, indexes);
+    }
+
+    @Override
+    public HeapSortedMap<K, V> asOf(HeapView view) {
+        return (HeapSortedMap<K, V>) super.asOf(view);
     }
 
     /** As {@link #stream(Context)}, for some of the keys. In a transaction, no key can enter the range unseen. */

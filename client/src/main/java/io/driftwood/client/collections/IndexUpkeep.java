@@ -46,6 +46,7 @@ final class IndexUpkeep {
 
     /** Refuses a declared index that is not the heap's, and builds those that are missing or are to be replaced. */
     void prepare(TypedScope scope) {
+        if (heap.isSnapshot()) return; // It takes no write, so a search there scans the map for an index that it lacks.
         List<Index<?, ?>> wanted = indexes.declared();
         wanted.forEach(index -> check(scope, index));
         List<Stored> halfDropped = wanted.stream()

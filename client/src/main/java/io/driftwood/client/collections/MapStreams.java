@@ -6,7 +6,9 @@ import io.driftwood.client.typed.Context;
 import io.driftwood.client.typed.Schema;
 import io.driftwood.client.typed.TypedScope;
 import java.time.Duration;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -51,8 +53,27 @@ record MapStreams<K, V>(
     }
 
     <I> Stream<HeapEntry<K, V>> find(Context context, Index<V, I> index, Range<I> range) {
+        if (schema.heap().isSnapshot() && !opened.get(context).indexes().isSound(index))
+            return findByScan(context, index, range);
         return new IndexSearch<>(opened.get(context), opened.name, context, index, range, valuePath)
                 .stream(item -> entry(item, Index.inMapAt(item.key())));
+    }
+
+    /** What the index would give if it were built now. */
+    private <I> Stream<HeapEntry<K, V>> findByScan(Context context, Index<V, I> index, Range<I> range) {
+        Indexes indexes = opened.get(context).indexes();
+        indexes.checkTypes(context, index);
+        IndexKeys keys = Objects.requireNonNull(IndexKeys.of(indexes.declarationOf(index), index));
+        Scan.Bounds bounds = new Widths(index.codec, keys.heaps()).boundsOf(range);
+        NavigableMap<byte[], Scan.Item> hits = new TreeMap<>(Keys.ORDER);
+        scanAll(context, valuePath).stream(item -> item).forEach(item -> {
+            View value = Objects.requireNonNull(item.value());
+            if (indexes.isOfAnotherRecord(context, value)) return;
+            for (byte[] key : indexes.keysOf(item.source(), keys, value, item.key()))
+                if (bounds.contains(key)) hits.put(key, item);
+        });
+        return (bounds.isDescending() ? hits.descendingMap() : hits)
+                .values().stream().map(item -> entry(item, 0));
     }
 
     void forEach(Consumer<HeapEntry<K, V>> action) {

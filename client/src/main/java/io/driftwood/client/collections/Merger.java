@@ -44,6 +44,7 @@ final class Merger {
     }
 
     void mergeSoon(byte[] key) {
+        if (tree.schema.heap().isSnapshot()) return;
         synchronized (waiting) {
             if (waiting.size() == MAX_WAITING) return;
             waiting.add(key);

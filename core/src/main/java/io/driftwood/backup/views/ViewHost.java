@@ -165,7 +165,10 @@ public final class ViewHost implements Actor {
     }
 
     private ViewAnswer take(Visitor visitor) {
-        if (visitor.awaited == null) visitor.awaited = schedule.next().thenAccept(view -> visitor.view = view);
+        if (visitor.awaited == null)
+            visitor.awaited = schedule.next().thenAccept(view -> {
+                if (!visitor.isReading) visitor.view = view;
+            });
         if (visitor.view != null) return open(visitor.view);
         return waitOrRefuse(visitor.awaited, "no view could be taken");
     }
