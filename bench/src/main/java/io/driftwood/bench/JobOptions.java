@@ -59,7 +59,8 @@ final class JobOptions {
     @Option(
             names = "--planner-loops",
             paramLabel = "N",
-            description = "The most loops that a planner's client may use. Default: 2 if it has two cores, or else 1.")
+            description =
+                    "The most loops that a planner's client may use. Default: 1, or with --seeds 2 if it has two cores.")
     private int plannerLoops;
 
     @Option(names = "--chain", paramLabel = "N", description = "Adds a chain of N objects with 30%% of links remote.")
@@ -144,12 +145,12 @@ final class JobOptions {
         return Math.max(2, cores);
     }
 
-    /** A second loop that lacks a core of its own only makes batches smaller (journal/client-loops.md). */
+    /** Beside a few nodes, or without a core of its own, a second loop only makes batches smaller (journal/client-loops.md). */
     int plannerLoops() {
         if (plannerLoops != 0) return plannerLoops;
         int cores = CoreSet.parse(plannerCores).size();
-        if (cores == 0 && !startsCluster()) cores = Runtime.getRuntime().availableProcessors();
-        return cores >= 2 * localPlanners() ? 2 : 1;
+        if (cores == 0) cores = Runtime.getRuntime().availableProcessors();
+        return !startsCluster() && cores >= 2 * localPlanners() ? 2 : 1;
     }
 
     int allPlanners() {
