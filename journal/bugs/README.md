@@ -516,7 +516,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [repaired-index-still-searched](repaired-index-still-searched.md) | a program went on searching a damaged index after it had been dropped | fixed |
 | [repeated-migrate-skips-proof](repeated-migrate-skips-proof.md) | a second `migrate` succeeded before the copy had its id | fixed |
 | [replica-that-fits-not-loaded](replica-that-fits-not-loaded.md) | a node with several loops and a little less memory waits 30 s to load a replica that fits | fixed |
-| [report-pauses-program](report-pauses-program.md) | a report of millions of handles makes enough garbage to pause the program's JVM | **open** |
+| [report-pauses-program](report-pauses-program.md) | a report of millions of handles makes enough garbage to pause the program's JVM | fixed |
 | [requeue-reorders-only-consumer](requeue-reorders-only-consumer.md) | a consumer that stopped at an unreadable message left the queue out of order | fixed |
 | [reserve-lost-to-other-writer](reserve-lost-to-other-writer.md) | nodes give their reserve of disk away to other software, and then take no write | fixed |
 | [restart-ages-outage-garbage](restart-ages-outage-garbage.md) | a new coordinator keeps all that was allocated earlier in an outage | fixed |

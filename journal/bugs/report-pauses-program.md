@@ -1,17 +1,25 @@
 # report-pauses-program: a report of millions of handles makes enough garbage to pause the program's JVM
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by** an independent check.
 
 **How it showed.** A program with the JVM's default collector held 20 million references. During cycles its JVM stopped all threads for 6 to 18 ms, and at worst 58. With that scope closed, the median round had no stop.
 
-**Cause.** The scan is sliced, but does not wait for its marks to be sent. `ShardReport.add` queues batches without bound while two are in flight, and each grows by doubling. What is still queued must be copied in the JVM's pauses. A million handles take 16 MB before any answer.
+**Cause.** The scan was sliced, but did not wait for its marks to be sent. `ShardReport.add` queued batches without bound while two were in flight, and each grew by doubling. What is still queued must be copied in the JVM's pauses. A million handles took 16 MB before any answer.
 
-**Fix.** None yet. Pause the scan while a few batches wait, and use the batches again. The test passed in a trial that paused the scan. That was not kept, since one slow shard would then stop the scan for all, and released scopes stay listed until it has passed them.
+**Fix.** The scan waits while 128 full batches are unacknowledged, and their lists are used again (`MarkBacklog`). A shard may have up to eight in flight while the others have none.
 
-A second attempt paused the scan while 262,144 marks were unsent, and only in a report's first 5 s. The test passed. But the script ran out of its time in both runs, where the last release finished in 142 s, at another time on a crowded machine. Slower reports are a likely cause, so it was taken out again. A cursor for each shard, or a wider window, is left to try.
+Two earlier attempts also paused the scan. The first was dropped because a slow shard then stops the scan for all, and released scopes stay listed. But the report can't end without that shard anyway, and only scopes that were open at its instant stay.
+The second counted all unsent marks, and made reports slow. The likely cause is that a program's handles often lie shard by shard, so that a paused scan feeds one window of two batches at a time. The wider window is for that.
 
-**Tests.** `RootReportTest.theirMarksDoNotPileUpAheadOfTheShard`, which is expected to fail. It counts the bytes that its thread allocates.
+**Tests.** `RootReportTest.theirMarksDoNotPileUpAheadOfTheShard`, which counts the bytes that its thread allocates, and `aScanThatWaitsForAShardStillShowsWhatIsLetGoMeanwhile`. The check that found it saw no pause at all in 30 cycles.
 
-**Cost.** None.
+**Cost.** While a report of over 262,144 marks waits for a silent shard, that loop sends no root updates, so more is left to the global collector.
+
+With 20 million references, shard by shard, on three nodes, in three runs of four cycles each, in turn with `ecfe1019`, on a machine of 32 cores whose host was busy in the last two:
+
+| | the JVM's pauses in a run | the longest, ms | a cycle, s |
+|---|---|---|---|
+| before | 12, 13, 20 | 9, 12, 16 | 2.0 to 2.2; 2.3 to 3.3; 2.7 to 5.7 |
+| after | none | | 1.5; 1.6 to 1.8; 1.9 to 2.9 |

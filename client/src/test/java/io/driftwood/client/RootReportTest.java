@@ -14,7 +14,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.sun.management.ThreadMXBean;
 import io.driftwood.client.Stage.Sent;
-import io.driftwood.testing.KnownBug;
 import io.driftwood.wire.Bytes;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.OutageBoundary;
@@ -98,7 +97,6 @@ class RootReportTest {
 
     /** Promise 5. Whatever it makes before an acknowledgement comes stays alive, and the JVM must copy that in its pauses. */
     @Test
-    @KnownBug("report-pauses-program")
     void theirMarksDoNotPileUpAheadOfTheShard() {
         holdAMillion();
         var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();

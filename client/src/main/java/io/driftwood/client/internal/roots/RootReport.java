@@ -142,6 +142,11 @@ public final class RootReport implements RootTable.Scanner {
     }
 
     @Override
+    public boolean isBehind() {
+        return backlog.isFull();
+    }
+
+    @Override
     public void finished() {
         sourceEnded();
     }
