@@ -17,6 +17,7 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | [Churn](churn.md) | Log a mark's progress and its result, and let one full cycle wait for programs that keep dying | A scale model's heap was full in 258 s, and now lasts half an hour |
 | [A cheaper mark](cheap-marks.md) | Trace in the order of slots, and take arriving marks by slot | 56 ns an object, against about 110. Letting the loop sleep in a trace gained nothing |
 | [The ration of short batches](rationed-marks.md) | 2,000 a second from each leader, in a cluster of any size | An idle cycle on 1,000 simulated nodes takes 0.9 s, against 10 |
+| [Gathered reports](gathered-reports.md) | In a large cluster one shard of each group logs a program's marks for the rest, and the coordinator names the leaders' terms | Reports' packets fall from 1.6 for a replan to 0.12, simulated |
 | [Deep graphs](deep-graphs.md) | Probe between sampled waypoints, and follow the shortcuts at one shard | A cycle beside a chain of a million went from 364 s to 5.2 |
 | [Outages](outages.md) | While a party is absent, collect what was born since it left | The heap would otherwise double in 7 minutes; the price is one bit an object |
 | [Leases](leases.md) | The default lease is 30 s to ten minutes, ended early when a shard is about to fill | With ten minutes, one death left 28 of 180,000 replans to succeed |

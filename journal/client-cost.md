@@ -98,3 +98,18 @@ They were back to normal 4 s after it. With Shenandoah they fell to 45,000, and 
 
 **The machinery stays in the public package,** where it is package-private. Nearly every such class makes a `Ref`, a `View` or one of the public exceptions, and is made by a public class. To move it would make a cycle of packages, and make public the
 constructors by which a handle could be forged.
+
+## Records, without reflection
+
+A planner's profile at 45,000 replans a second, on a shared machine, had 17 µs for a replan. Decoding took 0.8, roots about 0.8, and sessions and dispatch about 1.5, of which 0.5 is waiting for objects that have left the cache.
+Each record's coders were already one tree of method handles, which the JVM specialises by itself. Two look-ups were left, and have gone. The figures are from a loop over one plan, with everything in the cache: the median and the range of five runs,
+in turn with `ecfe1019`, on a machine of 32 cores.
+
+| | before, ns | after |
+|---|---|---|
+| Decoding seven records: the first handle is read by a method handle that its class keeps, and not by reflection through a `ClassValue` | 396 (391 to 499) | 328 (312 to 456) |
+| Beginning six images: the layout is in a table of the schema's, by the class's hash | 189 (187 to 212) | 161 (153 to 211) |
+
+Three earlier runs, on a busier host, had medians of 419 and 428, and of 201 and 199. Together the two are under 1% of a replan, which the benchmark cannot show.
+
+Nothing else in roots or sessions came to 0.2 µs. The largest were the filter of exports (0.15), taking six blanks (0.3 in three parts), and a root set's growth and a request's holder, which are 500 of a replan's 10,000 bytes. They were left.

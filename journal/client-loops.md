@@ -77,3 +77,20 @@ which three nodes shared with one planner, and can only steer.
 - With futures, at 30,000 a second, a fifth of the loop's time is writing to sockets. The way to and from the loop has no large cost. The largest is `CompletableFuture`'s compare-and-set, at 3%, and then the root sets, at 2%.
   So I made no change there, and did not let calls be their own letters in the mailbox, which would save 24 bytes each.
 - With blocking calls, about a tenth of all time goes to waking and parking carriers, and 2% to the stack traces of lost conflicts. Much of the rest looks like cache misses, since a transaction changes cores at every wait.
+
+## At scale
+
+Among hundreds of nodes nothing batches, so a second loop costs the nodes almost no packets. The simulator's planners had one loop, and so showed a limit that a real one need not have. The review of load is now `LoopBalancer`,
+which real and embedded clients share, and `simulate --scale --network` lets each planner start a second loop by it. It still leaves out a real loop's lingering, which by arithmetic is none at the first load below, and 0.15 ms at the second.
+
+Simulated, with TLS, cycles back to back and one seed. The right of each cell has [gathered reports](gathered-reports.md) too, which alone take two points off a planner's load.
+
+| `--network ordinary`, and | each loop is busy | p50 / p99, ms | packets for a replan |
+|---|---|---|---|
+| `--scale 100 --planners 12 --rate 833 --orders 256`: each planner's load at 1,000 nodes | 82% → 52% | 2.9 / 4.2 → 2.8 / 3.8 | 10.1 → 10.2 |
+| `--scale 100 --rate 4166 --orders 512`: twice the rate | full → 77% | [26 / 39](seeing-scale.md) → 5.1 / 8.7 to 9.2 | |
+
+At twice the rate the nodes are then 93% busy. The 0.8 s that has the tenfold step in the rate, and the new loops' first sessions, had a p99 of 32 ms. At 200 nodes, with copies at the home as well, the first row is 52% and 2.4 / 3.3.
+
+**The library's default stays one loop,** for the reason above. The benchmark's planners may take a second when they have two cores and `--seeds`. Beside its own four nodes they may not, since that lost.
+A higher threshold for loops whose requests share packets would not mend that: a JVM that is still compiling passes any, and two loops at that load never look idle enough to become one. That is from the table above, and was not tried.
