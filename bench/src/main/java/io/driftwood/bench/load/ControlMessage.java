@@ -56,7 +56,7 @@ sealed interface ControlMessage {
     /** Its answer is the count of the worker's share of the bookings. */
     record LeaveBookings() implements Command {}
 
-    /** Its answer is a {@link OpenLoopRun.Effort}. */
+    /** Its answer is a {@link Effort}. */
     record Stop() implements Command {}
 
     /** Its answer is a tally of the measured replans that have ended since the last one. */

@@ -56,12 +56,21 @@ public final class LoadDriver implements AutoCloseable {
     /**
      * The measured part of a run.
      *
-     * @param cores how many the planners kept busy
+     * @param effort of all the planners together
      * @param all the replans that were traced
      * @param slowest by planner, the slowest 1% of them, or a few more
      */
     public record Totals(
-            Tally tally, double seconds, double cores, double packetsPerS, TimeSpent all, List<TimeSpent> slowest) {}
+            Tally tally, double seconds, Effort effort, TimeSpent all, List<TimeSpent> slowest) {
+        /** How many the planners kept busy. */
+        public double cores() {
+            return perSecond(Effort.Counter.CPU_NS) / 1e9;
+        }
+
+        public double perSecond(Effort.Counter counter) {
+            return effort.get(counter) / seconds;
+        }
+    }
 
     /** The reports of one second, as they come in. */
     private static final class Second {
@@ -159,28 +168,23 @@ public final class LoadDriver implements AutoCloseable {
         }
         tell(new ControlMessage.Stop());
         return finish(
-                total, answers(note).stream().map(OpenLoopRun.Effort::fromBytes).toList());
+                total, answers(note).stream().map(Effort::fromBytes).toList());
     }
 
-    private Totals finish(Tally total, List<OpenLoopRun.Effort> efforts) throws InterruptedException {
+    private Totals finish(Tally total, List<Effort> efforts) throws InterruptedException {
         long beganNs = System.nanoTime();
         do {
             for (byte[] rest : ask(new ControlMessage.GetTally(), _ -> {})) total.add(Tally.fromBytes(rest));
         } while (total.ended() < total.get(Count.OFFERED) && !isPast(beganNs, STRAGGLERS));
         total.settle();
         wrong += total.get(Count.WRONG);
-        double seconds = efforts.stream()
-                        .mapToLong(OpenLoopRun.Effort::elapsedNs)
-                        .average()
-                        .orElseThrow()
-                / 1e9;
-        double cpuS = efforts.stream().mapToLong(OpenLoopRun.Effort::cpuNs).sum() / 1e9;
+        Effort effort = Effort.sum(efforts);
+        double seconds = effort.get(Effort.Counter.ELAPSED_NS) / 1e9 / efforts.size();
         TimeSpent traced = TimeSpent.sum(timeSpent(0));
         return new Totals(
                 total,
                 seconds,
-                cpuS / seconds,
-                efforts.stream().mapToLong(OpenLoopRun.Effort::packets).sum() / seconds,
+                effort,
                 traced,
                 slowestOf(traced.replans(), total.acknowledgedPercentileMs(99)));
     }
