@@ -6,7 +6,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.driftwood.admin.CommandException;
 import io.driftwood.bench.load.Effort.Counter;
 import io.driftwood.bench.load.Tally;
-import io.driftwood.bench.load.Effort.Counter;
 import io.driftwood.bench.load.Tally.Count;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -83,7 +82,11 @@ record TrialFigures(Trial trial, int nodes) {
                         "packets_per_replan",
                         ratio(usage.packetsPerS() + trial.planners().perSecond(Counter.PACKETS), trial.replansPerS()))
                 .put("planner_route_changes_per_s", round(trial.planners().perSecond(Counter.ROUTE_CHANGES)))
-                .put("planner_line_ms_mean", ratio(trial.planners().perSecond(Counter.IN_LINE_NS) / 1e6, trial.planners().perSecond(Counter.TURNS)))
+                .put(
+                        "planner_line_ms_mean",
+                        ratio(
+                                trial.planners().perSecond(Counter.IN_LINE_NS) / 1e6,
+                                trial.planners().perSecond(Counter.TURNS)))
                 .put("disk_bytes_per_replan", ratio(usage.diskBytesPerS(), trial.replansPerS()))
                 .put("syncs_per_s", round(usage.syncsPerS()))
                 .put("sync_ms_mean", ratio(usage.syncingMsPerS(), usage.syncsPerS()))

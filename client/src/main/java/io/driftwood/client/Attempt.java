@@ -32,8 +32,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Attempt<T extends @Nullable Object> extends Workspace
         implements OpenBodies.Body, BiFunction<T, @Nullable Throwable, Boolean> {
-    private static final long MIN_ROOM_PAUSE_NS = 10 * MS;
-    private static final long MAX_ROOM_PAUSE_NS = 250 * MS;
 
     /** A wrong guess runs the body again, which costs a slow one far more than to look. */
     private static final long MAX_GUESSER_AGE_NS = 100 * MS;
@@ -444,16 +442,19 @@ final class Attempt<T extends @Nullable Object> extends Workspace
      * to rise. And the body runs again, since it may have chosen what to grow by a map from before the shard filled.
      */
     private CallFuture<Void> awaitRoom() {
-        roomPauseNs = Math.min(MAX_ROOM_PAUSE_NS, Math.max(MIN_ROOM_PAUSE_NS, 2 * roomPauseNs));
-        return engine.after(roomPauseNs);
+        roomPauseNs = Math.min(engine.roomWaits.nextPauseNs(roomPauseNs), timeLeftForRoomNs());
+        return engine.roomWaits.pause(engine, Math.max(0, roomPauseNs));
     }
 
     private boolean maySeekRoom(@Nullable Throwable failure) {
         boolean mayCome = failure instanceof ChannelFullException
                 || (failure instanceof HeapFullException && engine.topology().hasRoom);
-        // Until a quarter before the deadline. A commit that takes no locks spends the first half waiting at the full
-        // shard.
-        return retries && mayCome && timeLeftNs() - roomPauseNs > leases.timeoutNs / 4;
+        return retries && mayCome && timeLeftForRoomNs() > 0;
+    }
+
+    /** Until a quarter before the deadline. A commit that takes no locks spends the first half waiting at the full shard. */
+    private long timeLeftForRoomNs() {
+        return timeLeftNs() - leases.timeoutNs / 4;
     }
 
     private CallFuture<Void> awaitTurn(ConflictException conflict) {

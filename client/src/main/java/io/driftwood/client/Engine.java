@@ -48,6 +48,7 @@ final class Engine implements Actor {
     final AtomicLong earlyHashes = new AtomicLong();
 
     final Waiters waiters;
+    final RoomWaits roomWaits = new RoomWaits();
     final OpenBodies openBodies = new OpenBodies(() -> deadline(0), this::afterUnrefused);
     /** That of the program's first loop, which has the lease and does all the work on channels. It may be this one. */
     final Engine first;

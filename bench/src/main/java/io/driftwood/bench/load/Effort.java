@@ -37,7 +37,8 @@ public final class Effort {
 
     static Effort sum(List<Effort> all) {
         return new Effort(Arrays.stream(Counter.values())
-                .mapToLong(counter -> all.stream().mapToLong(each -> each.get(counter)).sum())
+                .mapToLong(counter ->
+                        all.stream().mapToLong(each -> each.get(counter)).sum())
                 .toArray());
     }
 

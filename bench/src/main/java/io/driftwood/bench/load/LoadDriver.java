@@ -60,8 +60,7 @@ public final class LoadDriver implements AutoCloseable {
      * @param all the replans that were traced
      * @param slowest by planner, the slowest 1% of them, or a few more
      */
-    public record Totals(
-            Tally tally, double seconds, Effort effort, TimeSpent all, List<TimeSpent> slowest) {
+    public record Totals(Tally tally, double seconds, Effort effort, TimeSpent all, List<TimeSpent> slowest) {
         /** How many the planners kept busy. */
         public double cores() {
             return perSecond(Effort.Counter.CPU_NS) / 1e9;
@@ -167,8 +166,7 @@ public final class LoadDriver implements AutoCloseable {
             if (!goOn.test(number, second.tally)) break;
         }
         tell(new ControlMessage.Stop());
-        return finish(
-                total, answers(note).stream().map(Effort::fromBytes).toList());
+        return finish(total, answers(note).stream().map(Effort::fromBytes).toList());
     }
 
     private Totals finish(Tally total, List<Effort> efforts) throws InterruptedException {
@@ -182,11 +180,7 @@ public final class LoadDriver implements AutoCloseable {
         double seconds = effort.get(Effort.Counter.ELAPSED_NS) / 1e9 / efforts.size();
         TimeSpent traced = TimeSpent.sum(timeSpent(0));
         return new Totals(
-                total,
-                seconds,
-                effort,
-                traced,
-                slowestOf(traced.replans(), total.acknowledgedPercentileMs(99)));
+                total, seconds, effort, traced, slowestOf(traced.replans(), total.acknowledgedPercentileMs(99)));
     }
 
     /** Hand-offs and migrations are not traced, and can be all of the slowest 1%. So it looks lower until it has 1% of those that are. */
