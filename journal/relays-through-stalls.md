@@ -62,3 +62,8 @@ The commonest refusal was "this program has begun more transactions than another
 
 Now it counts elsewhere only if the shards that are behind get an eighth of the program's requests. With one of 32 simulated nodes made 500 times as slow, 3,057 of 12,000 replans were done before, and 11,469 after.
 I first thought of using their share of the outstanding requests. But on a quick network one stuck shard soon holds most of those.
+
+## The second question for machines
+
+It is written before they are borrowed. **Do routes now hold on those machines, and is the whole rate done?** The simulation has no tunnel that takes a third of the processor, and was tuned to one run. The layout and commands are the same, but the steps last 40 s.
+The build also has the home's copies, gathered reports and the new client, so the rate will not say what routing gained by itself. The lines' waits and the route changes will. The floor runs first, on the same machines.

@@ -637,3 +637,4 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [legacy-index-in-a-backup](legacy-index-in-a-backup.md) | an open backup can't be searched by an index that was waiting to be replaced | open |
 | [optional-index-stops-old-writers](optional-index-stops-old-writers.md) | during an upgrade, an index on an `Optional` stopped the last release's programs | fixed |
 | [repeated-entry-seems-unsynced](repeated-entry-seems-unsynced.md) | an entry that was repeated before its sync counted as durable only with its second copy | fixed |
+| [full-channel-blames-the-loop](full-channel-blames-the-loop.md) | failures beside a full channel were reported as an overload | fixed |

@@ -29,6 +29,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -198,6 +199,27 @@ class MessagesTest extends ThreeNodeCase {
         });
         assertInstanceOf(ChannelFullException.class, await(refused.handle((_, failure) -> failure)));
         assertEquals(List.of(List.of(), List.of("1"), List.of("2*")), List.of(drain(roomy), drain(full), drain(jobs)));
+    }
+
+    /** Each would make about twenty attempts if it were alone. */
+    @Test
+    void aCrowdAtAFullChannelSeldomTriesAgainAndIsToldTheCause() {
+        Ref tally = await(scope.allocate(Place.onShard(1), Draft.of().longs(0)));
+        Ref full = await(scope.openChannel(Place.onShard(3), 1));
+        send(full, 1);
+        var attempts = new AtomicInteger();
+        List<CompletableFuture<Boolean>> crowd = new ArrayList<>();
+        for (int i = 0; i < 1000; i++) {
+            crowd.add(commit(scope, tx -> {
+                attempts.incrementAndGet();
+                tx.add(tally, 0, 1);
+                tx.send(full, Draft.of().longs(2));
+            }));
+            world.runFor(MS);
+        }
+        for (var each : crowd)
+            assertInstanceOf(ChannelFullException.class, await(each.handle((_, failure) -> failure)));
+        assertTrue(attempts.get() < 6 * crowd.size(), attempts + " attempts");
     }
 
     @Test
