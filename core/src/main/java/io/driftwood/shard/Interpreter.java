@@ -364,6 +364,10 @@ final class Interpreter {
         return commits.likelyLosers;
     }
 
+    Results results() {
+        return results;
+    }
+
     Tables tables() {
         return tables;
     }

@@ -89,6 +89,7 @@ final class RequestHandler {
     private final Routes routes;
     private final Reads reads;
     private final TurnCaller turns;
+    private final LockWaiters lockWaiters;
     private final CreditPool readCredit;
     private final CreditPool writeCredit;
     private final Long2ObjectHashMap<ClientConnection> clients = new Long2ObjectHashMap<>();
@@ -104,6 +105,10 @@ final class RequestHandler {
     private int clientsAfterTidying;
     private int fencedAtTidying;
     private long applyingSinceNs;
+
+    /** Whose frame the interpreter has. */
+    private long runningSession;
+
     final Referrers referrers;
     final Watches watches;
     long requests;
@@ -161,12 +166,16 @@ final class RequestHandler {
         this.collector = collector;
         this.readAccount = context.budget().open(Use.READS);
         this.reads = new Reads(group, context.loop(), readAccount, state.prefetcher, readTimes, this::due);
-        this.turns = new TurnCaller(state, log, this::wake);
+        this.turns = new TurnCaller(
+                state, log, (id, claim) -> wake(id, WakeMessage.forClaim(claim).token()));
         this.readCredit = new CreditPool(beganNs);
         this.writeCredit = new CreditPool(beganNs);
         this.referrers = new Referrers(state);
         this.watches = new Watches(
                 state, interpreter.tables(), context.loop(), context.budget().open(Use.WATCHES));
+        this.lockWaiters = new LockWaiters(context.budget().open(Use.WATCHES), this::wake);
+        interpreter.results().listenForLocks(rank -> lockWaiters.add(runningSession, rank));
+        state.participant.listen(lockWaiters);
     }
 
     void receive(MessageType type, long id, Link from, Reader body) {
@@ -290,9 +299,9 @@ final class RequestHandler {
         return peek;
     }
 
-    private void wake(long id, long claim) {
+    private void wake(long id, long token) {
         ClientConnection client = clients.get(id);
-        if (client != null) client.link.send(WakeMessage.forClaim(claim).frame(out, shard));
+        if (client != null) client.link.send(new WakeMessage(token).frame(out, shard));
     }
 
     /** T3: an expired program is told so, and never learns what has become of its objects. */
@@ -331,6 +340,7 @@ final class RequestHandler {
         else reply.set(number).frame(out, shard);
         FrameKind kind = type == MessageType.IMMUTABLE_READ || wasPassed ? FrameKind.IMMUTABLE_READ : FrameKind.READ;
         int bytes = body.remaining() - out.length();
+        runningSession = id;
         int count = interpreter.run(
                 body, SessionId.program(id), kind, out, number, collector.clientRoots(id), Integer.MAX_VALUE, null);
         requests += count;
@@ -472,6 +482,7 @@ final class RequestHandler {
     /** One of the program's WRITE frames is about to be applied. Returns where its reply should go. */
     @Nullable
     Consumer<Writer> applying(long id) {
+        runningSession = id;
         ClientConnection client = clients.get(id);
         if (client == null) return null;
         client.writesWaiting--;
@@ -547,5 +558,8 @@ final class RequestHandler {
     void close() {
         readAccount.giveBackAll();
         watches.close();
+        interpreter.results().listenForLocks(null);
+        state.participant.listen(null);
+        lockWaiters.close();
     }
 }

@@ -508,6 +508,7 @@ public final class ProgramProtocol implements Actor {
                 channels.woken(token);
                 watches.woken(token);
                 contention.woken(session.shard, token);
+                dispatcher.lockWaits.woken(session.shard, token);
             }
             default -> throw new MalformedException("a shard does not send " + type + " to a program");
         }

@@ -10,6 +10,7 @@ import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.RefWord;
 import io.driftwood.wire.Writer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Writes a request's results. Every reference goes out through here, so that each is among the program's roots (L2). */
@@ -33,9 +34,15 @@ public final class Results {
     private long roomEnd;
     private @Nullable RequestFailure refusal;
     private int unrun;
+    private @Nullable LongConsumer lockListener;
 
     public Results(Heap heap) {
         this.heap = heap;
+    }
+
+    /** X16: a leader is told the holder's rank, whenever a request is turned down for a lock. */
+    public void listenForLocks(@Nullable LongConsumer leader) {
+        lockListener = leader;
     }
 
     /** @param roots null on a follower, which keeps no client roots */
@@ -92,6 +99,8 @@ public final class Results {
 
     /** Replaces what the request has written so far, and returns how many bytes that was. */
     public int fail(RequestFailure failure) {
+        if (failure.outcome == Outcome.LOCKED && lockListener != null)
+            lockListener.accept(Bytes.i64(failure.detail, 0));
         int wasted = out.length() - requestAt;
         out.truncate(requestAt - 1).code(failure.outcome).bytes(failure.detail);
         return wasted;

@@ -25,6 +25,7 @@ public final class TransactionParticipant {
     private final LockTable locks;
     private final EffectWriter writer;
     private long falsePosts;
+    private @Nullable LongConsumer listener;
 
     public TransactionParticipant(ShardParts parts) {
         this.heap = parts.heap();
@@ -34,10 +35,16 @@ public final class TransactionParticipant {
         this.writer = new EffectWriter(parts);
     }
 
+    /** X16: a leader is told the rank of each transaction that lets go of its locks. It must change nothing in the shard. */
+    public void listen(@Nullable LongConsumer leader) {
+        listener = leader;
+    }
+
     /** Ends a transaction, unless it has ended already. Its prepare made every check and reserved its room. Returns how many locks it had. */
     public int decide(TransactionId id, boolean commits) {
         LockTable.Prepared prepared = locks.release(id);
         if (prepared == null) return 0;
+        if (listener != null) listener.accept(id.rank());
         if (commits) writer.apply(prepared.effects);
         else writer.abort(prepared.effects);
         mutator.finish();
