@@ -278,7 +278,9 @@ final class Attempt<T extends @Nullable Object> extends Workspace
             CallFailure queued = retries ? committing.program.outOfTurn(changes, contender) : null;
             if (queued != null) failed(queued);
             else if (!holder.holdAll(borrowed)) failed(HandleOwner.CLOSED);
-            else holder.engine.program.commit(changes, holder.rootSet, contender, deadlineNs(), owner.trace, this);
+            else
+                holder.engine.program.commit(
+                        changes, holder.rootSet, retries, contender, deadlineNs(), owner.trace, this);
         }
 
         @Override

@@ -187,6 +187,55 @@ class CommitSceneTest {
         assertEquals(7, await(read));
     }
 
+    @Test
+    void x16WhoeverWaitsForALockIsWokenWhenItGoes() {
+        for (int value = 1; value <= 4; value++) assertTrue(waitAfterLockGoesNs(value) < 6 * MS);
+    }
+
+    @Test
+    void x16ALostWakeOnlyCostsTime() {
+        net.drop(frame -> frame.type() == MessageType.WAKE);
+        assertTrue(waitAfterLockGoesNs(7) < 100 * MS);
+    }
+
+    /** The lock is held for so long that the reader's own timer has grown slow. */
+    private long waitAfterLockGoesNs(long value) {
+        Runnable deliver = net.stall(frame -> frame.type() == MessageType.DELIVER);
+        await(one.setBoth(x, y, value));
+        var read = other.heap.getLong(othersY, 0);
+        world.runFor(2 * SECOND + 17 * value * MS);
+        assertFalse(read.isDone());
+        deliver.run();
+        assertTrue(world.runUntil(() -> requireNonNull(shadows.shard(AWAY)).preparedTransactions() == 0, SECOND));
+        long unlockedNs = world.nowNs();
+        assertEquals(value, await(read));
+        return world.nowNs() - unlockedNs;
+    }
+
+    /** Whatever its rank. Its rival has not even committed yet. */
+    @Test
+    void x5ASingleAttemptLosesAtOnceToALockOnWhatItHasRead() {
+        for (int value = 1; value <= 8; value++) {
+            CompletableFuture<Boolean> mayCommit = new CompletableFuture<>();
+            var loser = other.heap.transactOnce(tx -> tx.readAsync(othersY, ReadPath.NONE)
+                    .thenCompose(_ -> mayCommit)
+                    .thenApply(_ -> {
+                        tx.setLong(othersX, 0, -1);
+                        return true;
+                    }));
+            world.runFor(50 * MS);
+            Runnable goOn = one.stallWritesTo(HOME);
+            var rival = one.setBoth(x, y, value);
+            awaitLocksAt(AWAY);
+            mayCommit.complete(true);
+            world.runFor(50 * MS);
+            assertInstanceOf(ConflictException.class, loser.exceptionNow());
+            goOn.run();
+            await(rival);
+            assertEquals(value, await(other.heap.getLong(othersY, 0)));
+        }
+    }
+
     /** Each value is the same on both of its readings, but the two were never so together. */
     @Test
     void x8ValuesThatChangeAndChangeBackDoNotPassForOneInstant() {

@@ -350,6 +350,7 @@ public final class ProgramProtocol implements Actor {
     public void commit(
             ChangeSet changes,
             RootSet rootSet,
+            boolean retries,
             @Nullable Contender contender,
             long deadlineNs,
             @Nullable SpanRecorder trace,
@@ -358,7 +359,7 @@ public final class ProgramProtocol implements Actor {
         Caller<long[]> told = channels.held.keepDuring(changes, caller);
         long[] blanks = new long[changes.created().count()];
         Consumer<Consumer<Request>> commit =
-                order -> committer.commit(changes, blanks, order, rootSet, contender, deadlineNs, trace, told);
+                order -> committer.commit(changes, blanks, order, rootSet, retries, contender, deadlineNs, trace, told);
         if (!changes.sends()) commit.accept(decision -> {});
         else
             channels.afterEarlierSends(

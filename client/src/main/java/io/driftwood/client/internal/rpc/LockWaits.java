@@ -1,11 +1,13 @@
 package io.driftwood.client.internal.rpc;
 
 import io.driftwood.client.internal.common.ProgramLoop;
+import io.driftwood.wire.ClaimedUse;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.ObjLongConsumer;
 
 /**
  * X16: the requests that wait for a transaction to let go of its locks. Its shard says when, with a wake whose token is the holder's rank.
@@ -13,6 +15,9 @@ import java.util.Set;
  */
 public final class LockWaits {
     private static final int RECENT_WAKES = 256;
+
+    /** X9. Most locks are gone within so many tries, and a claim would only hold others up. */
+    private static final int TRIES_BEFORE_CLAIMING = 3;
 
     private final ProgramLoop loop;
     private final Map<Holder, Set<Runnable>> waiting = new HashMap<>();
@@ -22,10 +27,16 @@ public final class LockWaits {
 
     private final long[] goneAtNs = new long[RECENT_WAKES];
 
+    private final ObjLongConsumer<Request> submit;
+    private final Map<Request, WaitingCall> claims = new HashMap<>();
+    private long lastClaim;
+
     private record Holder(int shard, long rank) {}
 
-    LockWaits(ProgramLoop loop) {
+    LockWaits(ProgramLoop loop, ObjLongConsumer<Request> submit) {
         this.loop = loop;
+        this.submit = submit;
+        lastClaim = -loop.numbersFrom();
     }
 
     /**
@@ -57,6 +68,29 @@ public final class LockWaits {
         List<Runnable> due = List.copyOf(tasks);
         tasks.clear();
         due.forEach(Runnable::run);
+    }
+
+    /** X9: for a request that has just been turned down for that lock. */
+    void claimIfStarving(Request request, int shard, long rank, long locked) {
+        // A read is kept out only while one holder follows another, as adders do (X10).
+        if (request.firstLockRank == 0) request.firstLockRank = rank;
+        boolean mayStarve = request.writes || rank != request.firstLockRank;
+        // One that holds locks elsewhere is part of a transaction, which has a claim of its own.
+        boolean mayClaim = mayStarve && request.mayWait() && !request.mayLeaveNeighbour;
+        if (request.ended || !mayClaim || request.retries < TRIES_BEFORE_CLAIMING) return;
+        if (claims.containsKey(request) && !claims.get(request).isAt(shard)) withdrawClaim(request);
+        WaitingCall call = claims.computeIfAbsent(request, none -> new WaitingCall(--lastClaim, shard));
+        ClaimedUse use = request.claimedUse(request.targetAimedAt(locked));
+        submit.accept(call.claim(locked, use, loop.now()), loop.now() + WaitingCall.LIFE_NS);
+    }
+
+    void withdrawClaim(Request request) {
+        WaitingCall call = claims.isEmpty() ? null : claims.remove(request);
+        if (call != null) submit.accept(call.withdrawal(), loop.now() + WaitingCall.LIFE_NS);
+    }
+
+    boolean hasClaim(Request request) {
+        return claims.containsKey(request);
     }
 
     private static int placeOf(Holder holder) {

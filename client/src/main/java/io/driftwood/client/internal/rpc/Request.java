@@ -192,8 +192,8 @@ public abstract class Request {
         return false;
     }
 
-    /** The same, for locks whose holders have at most this rank. */
-    protected boolean mayWaitForLocks(long rank) {
+    /** The same, for locks on one of its targets, whose holders have at most this rank. */
+    protected boolean mayWaitForLocks(long rank, long object) {
         return mayWait();
     }
 

@@ -52,6 +52,10 @@ public record ChangeSet(List<Access> reads, List<Access> writes, NewObjects crea
         return objects;
     }
 
+    boolean hasRead(long object) {
+        return reads.stream().anyMatch(read -> read.object() == object);
+    }
+
     /** X9: all that it does with one of them. */
     Optional<ClaimedUse> useOf(long object) {
         return Stream.concat(reads.stream(), writes.stream())
