@@ -15,11 +15,13 @@ import io.driftwood.wire.MessageType;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.OutageBoundary;
+import io.driftwood.wire.Outcome;
 import io.driftwood.wire.PathLayout;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Routes;
 import io.driftwood.wire.SizeClasses;
+import io.driftwood.wire.VersionRange;
 import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.ReplyHeader;
 import io.driftwood.wire.message.RequestList;
@@ -77,26 +79,29 @@ final class ReplanCost implements Loop {
 
     private final long[] refs = new long[ORDERS * PARTS];
     private final Reader in = new Reader();
+    private final ArrayDeque<Runnable> due = new ArrayDeque<>();
     private final CRC32C allSent = new CRC32C();
     private final boolean hasColdEdges;
     private long chargedToNs;
     private long replans;
+    private long readRequests;
     private long cycle;
 
     private ReplanCost(boolean hasColdEdges) {
         this.hasColdEdges = hasColdEdges;
         for (int id = 1; id <= SHARDS; id++) nodes.add(new Node(id));
         routes.update(new ClusterMap(
-                1,
-                1,
-                nodes.stream()
-                        .map(node -> new ClusterMap.NodeEntry(node.id, "" + node.id, "a"))
-                        .toList(),
-                new int[] {1},
-                nodes.stream()
-                        .map(node -> new ClusterMap.ShardEntry(node.id, new int[] {node.id}, true, 1L << 32))
-                        .toList(),
-                1));
+                        1,
+                        1,
+                        nodes.stream()
+                                .map(node -> new ClusterMap.NodeEntry(node.id, "" + node.id, "a"))
+                                .toList(),
+                        new int[] {1},
+                        nodes.stream()
+                                .map(node -> new ClusterMap.ShardEntry(node.id, new int[] {node.id}, true, 1L << 32))
+                                .toList(),
+                        1)
+                .withProtocol(VersionRange.SPOKEN.newest()));
         for (Node node : nodes) node.leader.startLeading();
     }
 
@@ -119,7 +124,9 @@ final class ReplanCost implements Loop {
 
     private void print(String what, long count) {
         System.out.println(what + " "
-                + Arrays.stream(spentNs).map(ns -> ns / count).boxed().toList());
+                + Arrays.stream(spentNs).map(ns -> ns / count).boxed().toList() + ", read requests: "
+                + (float) readRequests / count);
+        readRequests = 0;
         Arrays.fill(spentNs, 0);
     }
 
@@ -198,19 +205,44 @@ final class ReplanCost implements Loop {
         return (int) Math.pow(count, random.nextDouble()) - 1;
     }
 
-    /** One request for each stretch of the plan. */
+    /** The reply says what else is to be asked. */
     private void read(int order) {
-        int at = PARTS * order;
-        for (int part = 0; part < PARTS; part++) {
-            if (part > 0 && shards[at + part] == shards[at + PARENT[part]]) continue;
-            Writer out = node(shards[at + part]).reads;
-            int lengthAt = out.beginLength();
-            out.code(Op.FOLLOW);
-            if (part > 0) out.i64(refs[at + part]).u8(PathLayout.SHOW_TARGET).u16(BELOW[part]);
-            else PathLayout.writeEdge(out.i64(pages[order / PAGE_ORDERS]).u8(0).u16(PARTS), order % PAGE_ORDERS, 1, 6);
-            for (int below = part + 1; below <= part + BELOW[part]; below++)
-                PathLayout.writeEdge(out, FIELD_IN_PARENT[below], 1, BELOW[below]);
-            out.endLength(lengthAt);
+        Node home = node(shards[PARTS * order]);
+        int lengthAt = home.reads.beginLength();
+        home.reads.code(Op.FOLLOW).i64(pages[order / PAGE_ORDERS]).u8(0).u16(PARTS);
+        PathLayout.writeEdge(home.reads, order % PAGE_ORDERS, 1, BELOW[0]);
+        endRead(home, 0, lengthAt);
+    }
+
+    private void readFrom(long ref, int part) {
+        Node owner = node(Refs.shard(ref));
+        int lengthAt = owner.reads.beginLength();
+        owner.reads.code(Op.FOLLOW).i64(ref).u8(PathLayout.SHOW_TARGET).u16(BELOW[part]);
+        endRead(owner, part, lengthAt);
+    }
+
+    private void endRead(Node node, int part, int lengthAt) {
+        for (int below = part + 1; below <= part + BELOW[part]; below++)
+            PathLayout.writeEdge(node.reads, FIELD_IN_PARENT[below], 1, BELOW[below]);
+        node.reads.endLength(lengthAt);
+        node.partsAsked.add(part);
+        readRequests++;
+    }
+
+    private void takeReadReply(Node node, Reader outcomes) {
+        for (Reader results = new Reader(); outcomes.hasMore(); ) {
+            int first = node.partsAsked.remove();
+            if (RequestList.nextOutcome(outcomes, results) != Outcome.OK) continue;
+            if (first > 0) ObjectLayout.skip(results);
+            for (int part = first == 0 ? 0 : first + 1; part <= first + BELOW[first]; part++) {
+                long ref = results.i64();
+                if (results.bool()) {
+                    ObjectLayout.skip(results);
+                } else {
+                    readFrom(ref, part);
+                    part += BELOW[part];
+                }
+            }
         }
     }
 
@@ -268,7 +300,9 @@ final class ReplanCost implements Loop {
     }
 
     @Override
-    public void schedule(long delayNs, Runnable task) {}
+    public void schedule(long delayNs, Runnable task) {
+        if (delayNs == 0) due.add(task);
+    }
 
     @Override
     public RandomGenerator random() {
@@ -291,6 +325,9 @@ final class ReplanCost implements Loop {
         long number;
         long lastWrite;
         long reserving;
+        long reading;
+        final ArrayDeque<Integer> partsAsked = new ArrayDeque<>();
+        final Writer readReply = new Writer();
 
         Node(int id) {
             this.id = id;
@@ -309,6 +346,7 @@ final class ReplanCost implements Loop {
         void turn() {
             turns++;
             charge(Work.OTHER);
+            if (reads.length() > 0) reading = number + 1;
             submit(MessageType.READ, reads);
             submit(MessageType.WRITE, writes);
             if (blanks.size() < 2048) {
@@ -319,6 +357,9 @@ final class ReplanCost implements Loop {
             leader.endTurn();
             while (!confirmed.isEmpty()) confirmed.remove().run();
             charge(Work.READ);
+            takeReadReply(this, in.wrap(readReply.array(), 0, readReply.length()));
+            readReply.truncate(0);
+            charge(Work.OTHER);
             applyTo(leader);
             charge(Work.LEADER_APPLY);
             applyTo(follower);
@@ -331,6 +372,7 @@ final class ReplanCost implements Loop {
                 leader.fromNode(type, this, body);
             }
             leader.slice();
+            while (!due.isEmpty()) due.remove().run();
             charge(Work.MARK);
         }
 
@@ -363,7 +405,9 @@ final class ReplanCost implements Loop {
             if (type.sender() == MessageType.Sender.NODE && type != MessageType.REPLY && type != MessageType.MARK_ACK)
                 node(group).inbox.add(Arrays.copyOfRange(bytes, offset, offset + length));
             if (type.isReply()) sent.skip(ReplyHeader.BYTES);
-            if (type == MessageType.REPLY && sent.i64() == reserving) {
+            long answered = type == MessageType.REPLY ? sent.i64() : -1;
+            if (answered == reading) readReply.raw(bytes, sent.position(), sent.remaining());
+            if (answered == reserving) {
                 Reader results = new Reader();
                 RequestList.nextOutcome(sent, results);
                 for (long blank : CommitRequests.blanks(id, results)) blanks.addLong(blank);

@@ -229,6 +229,8 @@ final class Rig implements AutoCloseable {
     }
 
     Reader nextReply() {
+        // X16: one comes unasked when a lock that the program has met goes.
+        program.frames.removeIf(frame -> MessageType.of(frame[0]) == MessageType.WAKE);
         Reader reply = Reader.of(program.frames.remove());
         assertEquals(MessageType.REPLY, MessageType.read(reply));
         reply.skip(10 + ReplyHeader.BYTES);
