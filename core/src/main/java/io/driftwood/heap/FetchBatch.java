@@ -30,6 +30,7 @@ public final class FetchBatch {
 
     private final long[] nextNotes = new long[LEVEL_OBJECTS];
     private int followed;
+    private int arrived;
 
     private final long[] cells = new long[MAX_CELLS];
     private int cellCount;
@@ -68,6 +69,7 @@ public final class FetchBatch {
         if (followed > 0) checkLayout();
         for (int i = 0; i < followed; i++) fields[i] = Memory.getLong(fields[i]);
         for (int i = 0; i < followed; i++) add(fields[i], nextNotes[i]);
+        arrived = followed;
         followed = 0;
         if (cellCount > 0) heap.cells().fetchCells(cells, cellCount);
         cellCount = 0;
@@ -76,6 +78,19 @@ public final class FetchBatch {
         added = 0;
         layoutVersion = heap.layoutVersion();
         return fetched;
+    }
+
+    /** How many references, of any shard, have led to this level. They can be read until the next {@link #follow}. */
+    public int arrivals() {
+        return arrived;
+    }
+
+    public long arrival(int index) {
+        return fields[index];
+    }
+
+    public long noteOfArrival(int index) {
+        return nextNotes[index];
     }
 
     public long note(int index) {

@@ -13,6 +13,8 @@ import io.driftwood.raft.Group;
 import io.driftwood.raft.log.LogPosition;
 import io.driftwood.shard.access.Pins;
 import io.driftwood.shard.access.TableSpace.Table;
+import io.driftwood.shard.commit.CopyBatch;
+import io.driftwood.shard.commit.HomeCopies;
 import io.driftwood.wire.Bottleneck;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.Limit;
@@ -153,6 +155,7 @@ final class RequestHandler {
             Interpreter interpreter,
             ProposalBatcher log,
             LeaderCollector collector,
+            HomeCopies copies,
             ShardContext context,
             TimeHistogram readTimes) {
         this.group = group;
@@ -165,7 +168,14 @@ final class RequestHandler {
         this.log = log;
         this.collector = collector;
         this.readAccount = context.budget().open(Use.READS);
-        this.reads = new Reads(group, context.loop(), readAccount, state.prefetcher, readTimes, this::due);
+        this.reads = new Reads(
+                group,
+                context.loop(),
+                readAccount,
+                state.prefetcher,
+                new CopyBatch(copies, shard),
+                readTimes,
+                this::due);
         this.turns = new TurnCaller(
                 state, log, (id, claim) -> wake(id, WakeMessage.forClaim(claim).token()));
         this.readCredit = new CreditPool(beganNs);

@@ -112,8 +112,8 @@ final class ShardLeader {
         this.clientRoots = context.budget().open(Use.CLIENT_ROOTS);
         this.collector = state.collector.startLeading(log, clientRoots);
         this.inbox = new CollectorInbox(collector, context);
-        this.handler = new RequestHandler(group, state, interpreter, log, collector, context, times.reads());
         this.copies = new HomeCopies(context.budget().open(Use.COPIES), times.copies());
+        this.handler = new RequestHandler(group, state, interpreter, log, collector, copies, context, times.reads());
         this.deliveries = new DeliverySender(group.id(), state.outbox, copies, log, context);
         this.arrivals = new DeliveryReceiver(state, log, context);
         this.lockMonitor = new LockMonitor(group.id(), group.term(), state.locks, context);

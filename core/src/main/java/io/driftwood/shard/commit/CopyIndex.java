@@ -13,6 +13,7 @@ import java.util.Arrays;
 final class CopyIndex {
     static final int MAX_PARTS = 512;
 
+    private static final int MAX_WAITING = 128;
     private static final int WAYS = 8;
     private static final int LINE_BYTES = WAYS * Long.BYTES;
 
@@ -26,10 +27,19 @@ final class CopyIndex {
     /** By the hash. A part that has yet to be split is in many places. */
     private final NativeBlock[] entries = new NativeBlock[MAX_PARTS];
 
-    /** For each bucket, how many entries it has been given. With this, to add one is only to store it, and waits for no miss. */
+    /** For each bucket, how many entries it has been given. */
     private final byte[][] added = new byte[MAX_PARTS][];
 
     private int parts;
+
+    /** Entries go in many at a time. A lone store that misses the cache holds up all the stores behind it. */
+    private final long[] waitingRefs = new long[MAX_WAITING];
+
+    private final long[] waitingPositions = new long[MAX_WAITING];
+    private int waiting;
+
+    /** Only so that the compiler cannot drop loads that are made to fill the cache. */
+    long fetched;
 
     /** @param buckets of each part: a power of two */
     CopyIndex(int buckets) {
@@ -60,11 +70,33 @@ final class CopyIndex {
     }
 
     void add(long ref, long position) {
+        waitingRefs[waiting] = ref;
+        waitingPositions[waiting] = position;
+        if (++waiting == MAX_WAITING) enterWaiting();
+    }
+
+    private void enterWaiting() {
+        fetch(waitingRefs, waiting);
+        for (int i = 0; i < waiting; i++) enter(waitingRefs[i], waitingPositions[i]);
+        waiting = 0;
+    }
+
+    private void enter(long ref, long position) {
         long hash = hash(ref);
         int bucket = bucket(hash);
         int way = added[part(hash)][bucket]++ & (WAYS - 1);
         entries[part(hash)].putLong(
                 LINE_BYTES * bucket + Long.BYTES * way, fingerprint(hash) | (position & POSITION_MASK));
+    }
+
+    /** Brings the buckets of these into the cache. The loads don't depend on one another, so their misses overlap. */
+    void fetch(long[] refs, int count) {
+        long sum = 0;
+        for (int i = 0; i < count; i++) {
+            long hash = hash(refs[i]);
+            sum += entries[part(hash)].getLong(LINE_BYTES * bucket(hash));
+        }
+        fetched = sum;
     }
 
     /**
@@ -73,6 +105,7 @@ final class CopyIndex {
      * @param end that of the ring
      */
     long find(long ref, long end) {
+        if (waiting > 0) enterWaiting();
         long hash = hash(ref);
         NativeBlock part = entries[part(hash)];
         int first = LINE_BYTES * bucket(hash);

@@ -3,6 +3,7 @@ package io.driftwood.shard.commit;
 import io.driftwood.heap.NativeBlock;
 import io.driftwood.platform.MemoryBudget.Account;
 import io.driftwood.platform.MemoryBudget.Priority;
+import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
 import java.util.Arrays;
@@ -38,6 +39,9 @@ public final class HomeCopies {
     /** A crowded bucket forgets its oldest. While the ring is small, that one may not have been delivered yet. */
     private static final int FIRST_PARTS = 8;
 
+    /** So much of a copy is fetched ahead. */
+    private static final int FETCHED_BYTES = 80;
+
     private final Account account;
     private final Counts counts;
     private final int segmentBits;
@@ -53,6 +57,9 @@ public final class HomeCopies {
 
     /** By destination: the place in its queue before which no copy is shown. */
     private long[] shownFrom = new long[0];
+
+    /** Only so that the compiler cannot drop loads that are made to fill the cache. */
+    long fetched;
 
     /** How often a read has come to an edge to another shard, and has found a copy or none. Other threads may ask. */
     public static final class Counts {
@@ -170,11 +177,38 @@ public final class HomeCopies {
         return isShown;
     }
 
+    /** Says where the copies of these would be, and brings those places into the cache. False if there are none at all. */
+    boolean locate(long[] refs, long[] positions, int count) {
+        if (end == 0) return false;
+        index.fetch(refs, count);
+        for (int i = 0; i < count; i++) positions[i] = index.find(refs[i], end);
+        long sum = 0;
+        for (int i = 0; i < count; i++) {
+            long position = Math.max(start, positions[i]);
+            NativeBlock segment = segments[segmentOf(position)];
+            int at = offsetOf(position);
+            sum += segment.getLong(at) + segment.getLong(Math.min(at + FETCHED_BYTES, segmentBytes()) - Long.BYTES);
+        }
+        fetched = sum;
+        return true;
+    }
+
+    boolean isAt(long position, long ref) {
+        return position >= Math.max(start, clearedAt)
+                && segments[segmentOf(position)].getLong(offsetOf(position)) == ref;
+    }
+
+    long refAt(long position, int field) {
+        NativeBlock segment = segments[segmentOf(position)];
+        int image = offsetOf(position) + HEAD_BYTES;
+        boolean hasField = field >= 0 && field < ObjectLayout.refs(segment.getLong(image));
+        return hasField ? segment.getLong(image + ObjectLayout.refOffset(field)) : Refs.NULL;
+    }
+
     private boolean showAt(long position, long ref, Writer out) {
-        if (position < Math.max(start, clearedAt)) return false;
+        if (!isAt(position, ref)) return false;
         NativeBlock segment = segments[segmentOf(position)];
         int at = offsetOf(position);
-        if (segment.getLong(at) != ref) return false;
         long placeAndSize = segment.getLong(at + Long.BYTES);
         int destination = Refs.shard(ref);
         if (destination < shownFrom.length && placeAndSize >>> SIZE_BITS < shownFrom[destination]) return false;
