@@ -11,9 +11,10 @@ import java.util.Arrays;
  * never asked for, and go as they grow old.
  */
 final class CopyIndex {
-    static final int MAX_PARTS = 512;
+    static final int MAX_PARTS = 128;
 
     private static final int MAX_WAITING = 128;
+    private static final int FEW_PARTS = 4;
     private static final int WAYS = 8;
     private static final int LINE_BYTES = WAYS * Long.BYTES;
 
@@ -41,9 +42,9 @@ final class CopyIndex {
     /** Only so that the compiler cannot drop loads that are made to fill the cache. */
     long fetched;
 
-    /** @param buckets of each part: a power of two */
-    CopyIndex(int buckets) {
-        this.buckets = buckets;
+    /** @param partBytes a power of two */
+    CopyIndex(int partBytes) {
+        this.buckets = partBytes / LINE_BYTES;
     }
 
     int parts() {
@@ -56,10 +57,10 @@ final class CopyIndex {
 
     void grow() {
         if (parts == 0) {
-            Arrays.fill(entries, new NativeBlock(LINE_BYTES * buckets));
+            Arrays.fill(entries, new NativeBlock(LINE_BYTES * buckets, false));
             Arrays.fill(added, new byte[buckets]);
         } else {
-            NativeBlock newEntries = entries[parts].copy();
+            NativeBlock newEntries = entries[parts].copy(parts >= FEW_PARTS);
             byte[] newAdded = added[parts].clone();
             for (int part = parts; part < MAX_PARTS; part += 2 * Integer.highestOneBit(parts)) {
                 entries[part] = newEntries;

@@ -22,22 +22,25 @@ public final class HomeCopies {
     private static final int HEAD_BYTES = 2 * Long.BYTES;
 
     private static final int SIZE_BITS = 10;
-    private static final int MAX_SEGMENTS = CopyIndex.MAX_PARTS;
+
+    /** Of the index, whose parts are as large as a segment. */
+    private static final int SEGMENTS_PER_PART = 8;
+
+    private static final int MAX_SEGMENTS = SEGMENTS_PER_PART * CopyIndex.MAX_PARTS;
 
     /** The largest post fits. */
     private static final int MIN_SEGMENT_BITS = 10;
 
-    /** To make one takes some tens of microseconds. */
-    private static final int MAX_SEGMENT_BITS = 17;
+    private static final int MAX_SEGMENT_BITS = Integer.numberOfTrailingZeros(NativeBlock.BEST_BYTES);
 
-    /** A bucket of the index for each so many bytes of the ring. */
-    private static final int BYTES_PER_BUCKET = 512;
+    /** A ring of no more stays in the cache. */
+    private static final int FEW_SEGMENTS = 32;
 
     /** So the index has an entry for each copy, however small they are. */
     private static final int MIN_COPY_BYTES = 64;
 
     /** A crowded bucket forgets its oldest. While the ring is small, that one may not have been delivered yet. */
-    private static final int FIRST_PARTS = 8;
+    private static final int FIRST_PARTS = 2;
 
     /** So much of a copy is fetched ahead. */
     private static final int FETCHED_BYTES = 80;
@@ -85,7 +88,7 @@ public final class HomeCopies {
         this.counts = counts;
         int fittingBits = 63 - Long.numberOfLeadingZeros(account.limitBytes() / MAX_SEGMENTS);
         segmentBits = Math.clamp(fittingBits, MIN_SEGMENT_BITS, MAX_SEGMENT_BITS);
-        index = new CopyIndex(segmentBytes() / BYTES_PER_BUCKET);
+        index = new CopyIndex(segmentBytes());
     }
 
     private int segmentBytes() {
@@ -119,7 +122,7 @@ public final class HomeCopies {
     /** False if the node has no room even for one. */
     private boolean beginSegment() {
         int count = segmentCount();
-        int newParts = Math.max(0, Math.min(count + FIRST_PARTS, CopyIndex.MAX_PARTS) - index.parts());
+        int newParts = Math.max(0, Math.min(FIRST_PARTS + count / SEGMENTS_PER_PART, CopyIndex.MAX_PARTS) - index.parts());
         int bytes = segmentBytes() + newParts * index.partBytes();
         // The last eighth of the share is for new leaders' first segments. Once they hold one, the others make room.
         boolean grows = count == 0
@@ -132,7 +135,7 @@ public final class HomeCopies {
             account.take(bytes);
             for (int i = 0; i < newParts; i++) index.grow();
         }
-        NativeBlock next = grows ? new NativeBlock(segmentBytes()) : takeOldest();
+        NativeBlock next = grows ? new NativeBlock(segmentBytes(), count >= FEW_SEGMENTS) : takeOldest();
         segments[segmentOf(limit)] = next;
         end = limit;
         limit += segmentBytes();
