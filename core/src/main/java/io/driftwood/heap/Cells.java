@@ -75,12 +75,6 @@ final class Cells {
         return words.has(Words.BLANK, slot) ? Tags.generation(words.tag(slot >>> 6)) : -1;
     }
 
-    /** The image in a written cell, if that has this generation. Otherwise 0. */
-    long imageIfOf(int slot, int generation) {
-        long cell = writtenCell(slot);
-        return cell != 0 && Tags.generation(Memory.getInt(cell)) == generation ? imageIn(cell) : 0;
-    }
-
     /** A free slot looks like a blank. */
     long imageOrBlank(int slot) {
         long cell = writtenCell(slot);

@@ -1,6 +1,5 @@
 package io.driftwood.shard;
 
-import io.driftwood.heap.FoundObject;
 import io.driftwood.heap.Heap;
 import io.driftwood.shard.access.LockTable;
 import io.driftwood.shard.access.Mutator;
@@ -34,7 +33,6 @@ final class PathWalker {
     private final ShardState state;
     private final Heap heap;
     private final Results results;
-    private final FoundObject found;
     private byte[] path = NO_PATH;
     private FrameKind frame = FrameKind.READ;
     private int objects;
@@ -46,7 +44,6 @@ final class PathWalker {
         this.state = state;
         this.heap = state.heap;
         this.results = results;
-        this.found = new FoundObject(heap);
     }
 
     /** @param in at the path */
@@ -67,7 +64,7 @@ final class PathWalker {
     void walkFrom(long ref, boolean isShown, Reader in, FrameKind frame) {
         this.frame = frame;
         results.ref(ref);
-        int place = isShown && found.find(ref) ? show(ref) : absent();
+        int place = isShown && heap.contains(ref) ? show(ref) : absent();
         if (place == ABSENT) PathLayout.skip(in);
         else walk(Refs.slot(ref), in, frame, false);
     }
@@ -109,7 +106,7 @@ final class PathWalker {
     /** Writes out one object and what the edge's subtree leads to from it. Returns its place. */
     private int step(long ref, int edge) {
         if (isLeftForLater(ref, edge)) return absent();
-        int place = !heap.isLocal(ref) ? showCopy(ref) : found.find(ref) ? show(ref) : absent();
+        int place = heap.contains(ref) ? show(ref) : showCopy(ref);
         if (place == ABSENT) {
             if (passesOn && ref != Refs.NULL && !heap.isLocal(ref) && PathLayout.isImmutable(path, edge))
                 passedOn.add(ref, path, edge + PathLayout.EDGE_BYTES, PathLayout.end(path, edge));
@@ -134,32 +131,34 @@ final class PathWalker {
                 && !results.wouldFit(heap.imageBytes(slot) + BARE_EDGES_BYTES);
     }
 
-    /** It has just been {@link #found}. */
     private int show(long ref) {
-        long header = found.header();
+        int slot = Refs.slot(ref);
+        long header = heap.header(slot);
         // I2: a later leader may have changed anything else.
         if (frame == FrameKind.IMMUTABLE_READ && !ObjectLayout.isImmutable(header)) return absent();
         // The whole request waits. Were this object left out, it would be read at another instant than the rest.
         state.mutator.checkSettled(ref, ObjectLayout.type(header));
         if (!Mutator.isReadable(ObjectLayout.type(header))) return absent();
         int replyAt = results.plain().bool(true).length();
-        state.locks.checkNoAdds(ref, LockTable.ALL_LONGS);
-        if (ObjectLayout.type(header) == ObjectLayout.CHANNEL) image(Refs.slot(ref));
-        else results.image(found);
+        image(slot, header);
         return ~replyAt;
     }
 
     /** What a program may see of an object. */
     void image(int slot) {
+        image(slot, heap.header(slot));
+    }
+
+    private void image(int slot, long header) {
         if (state.locks.hasAdds()) state.locks.checkNoAdds(heap.refAt(slot), LockTable.ALL_LONGS);
-        if (heap.type(slot) == ObjectLayout.CHANNEL) state.channels.writePublicImage(slot, results.plain());
+        if (ObjectLayout.type(header) == ObjectLayout.CHANNEL) state.channels.writePublicImage(slot, results.plain());
         else results.image(slot);
     }
 
     /** X15. What the image points to on this shard was exported when it was posted (L1). */
     private int showCopy(long ref) {
         HomeCopies copies = state.outbox.copies();
-        if (frame == FrameKind.WRITE || copies == null || ref == Refs.NULL) return absent();
+        if (frame == FrameKind.WRITE || copies == null || ref == Refs.NULL || heap.isLocal(ref)) return absent();
         int replyAt = results.plain().bool(true).length();
         if (copies.show(ref, results.plain())) return ~replyAt;
         results.plain().truncate(replyAt - 1);

@@ -3,7 +3,6 @@ package io.driftwood.shard.access;
 import static io.driftwood.wire.Invariants.check;
 
 import io.driftwood.gc.local.ClientRootSet;
-import io.driftwood.heap.FoundObject;
 import io.driftwood.heap.Heap;
 import io.driftwood.wire.Bytes;
 import io.driftwood.wire.Limit;
@@ -138,16 +137,6 @@ public final class Results {
     public void image(int slot) {
         int at = out.length();
         heap.copyImage(slot, out);
-        showRefsOfImageAt(at);
-    }
-
-    public void image(FoundObject object) {
-        int at = out.length();
-        object.copyImage(out);
-        showRefsOfImageAt(at);
-    }
-
-    private void showRefsOfImageAt(int at) {
         if (clientRoots == null) return;
         byte[] image = out.array();
         int count = ObjectLayout.refs(Bytes.i64(image, at));

@@ -1,7 +1,6 @@
 package io.driftwood.shard.commit;
 
 import io.driftwood.heap.NativeBlock;
-import io.driftwood.wire.Refs;
 import java.util.Arrays;
 
 /**
@@ -128,11 +127,9 @@ final class CopyIndex {
         for (int part = 0; part < parts; part++) entries[part].free();
     }
 
-    /** A commit's blanks on one shard are mostly neighbours. So four of those share a bucket, and a miss, and differ in their fingerprints. */
     private static long hash(long ref) {
-        long neighbour = ref & (3L << Refs.GENERATION_BITS);
-        long product = (ref ^ neighbour) * 0x9E3779B97F4A7C15L;
-        return ((product ^ (product >>> 32)) * 0x9E3779B97F4A7C15L) ^ (neighbour << (Long.SIZE - 2 - Refs.GENERATION_BITS));
+        long product = ref * 0x9E3779B97F4A7C15L;
+        return (product ^ (product >>> 32)) * 0x9E3779B97F4A7C15L;
     }
 
     private static long fingerprint(long hash) {
