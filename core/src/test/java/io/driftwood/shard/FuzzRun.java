@@ -165,6 +165,7 @@ final class FuzzRun implements ShardObserver {
     }
 
     private void checkReply() {
+        rig.dropWakes();
         if (unanswered.isEmpty() || rig.program.frames.isEmpty()) return;
         Reader reply = rig.nextReply();
         model.workBytes = 0;

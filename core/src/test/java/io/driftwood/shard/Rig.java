@@ -228,9 +228,13 @@ final class Rig implements AutoCloseable {
         return bodies;
     }
 
-    Reader nextReply() {
-        // X16: one comes unasked when a lock that the program has met goes.
+    /** X16: one comes unasked when a lock that the program has met goes. */
+    void dropWakes() {
         program.frames.removeIf(frame -> MessageType.of(frame[0]) == MessageType.WAKE);
+    }
+
+    Reader nextReply() {
+        dropWakes();
         Reader reply = Reader.of(program.frames.remove());
         assertEquals(MessageType.REPLY, MessageType.read(reply));
         reply.skip(10 + ReplyHeader.BYTES);
