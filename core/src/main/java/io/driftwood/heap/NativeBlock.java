@@ -34,8 +34,9 @@ public final class NativeBlock {
         return copy;
     }
 
+    /** The JIT knows this check by heart. A negative length fails the check of the array that is copied. */
     private long at(int offset, int length) {
-        return address + Objects.checkFromIndexSize(offset, length, bytes);
+        return address + Objects.checkIndex(offset, bytes - length + 1);
     }
 
     public long getLong(int offset) {

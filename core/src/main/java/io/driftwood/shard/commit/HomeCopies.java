@@ -122,7 +122,8 @@ public final class HomeCopies {
     /** False if the node has no room even for one. */
     private boolean beginSegment() {
         int count = segmentCount();
-        int newParts = Math.max(0, Math.min(FIRST_PARTS + count / SEGMENTS_PER_PART, CopyIndex.MAX_PARTS) - index.parts());
+        int newParts =
+                Math.max(0, Math.min(FIRST_PARTS + count / SEGMENTS_PER_PART, CopyIndex.MAX_PARTS) - index.parts());
         int bytes = segmentBytes() + newParts * index.partBytes();
         // The last eighth of the share is for new leaders' first segments. Once they hold one, the others make room.
         boolean grows = count == 0
