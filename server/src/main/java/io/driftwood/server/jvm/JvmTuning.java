@@ -22,6 +22,7 @@ public final class JvmTuning {
         var _ = new ThreadPriorities(loopCore, loops);
         var _ = new SoftHeapLimit();
         MemoryReturner.start();
+        HugeJavaHeap.start();
         Preloader.start();
     }
 

@@ -105,7 +105,7 @@ final class LinuxThreads {
         }
     }
 
-    private static long call(MethodHandle function, Object... arguments) {
+    static long call(MethodHandle function, Object... arguments) {
         try {
             return ((Number) function.invokeWithArguments(arguments)).longValue();
         } catch (Throwable e) {
