@@ -1,3 +1,5 @@
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.driftwood.admin.local.ClusterPlan;
 import io.driftwood.admin.local.LocalCluster;
 import io.driftwood.admin.local.LocalViewServer;
@@ -20,12 +22,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -33,14 +37,14 @@ import java.util.stream.IntStream;
  * Times views beside the plain bench, on four nodes. The view server and the readers have the cores that this program is started on.
  *
  * <pre>
- * taskset -c 16-23 ./driftwood run bench/ViewsBench.java NODE_CORES PLANNER_CORES RATE SECONDS JOB
+ * taskset -c 16-23 ./driftwood run bench/ViewsBench.java NODE_CORES PLANNER_CORES RATE SECONDS JOB DIRECTORY
  * </pre>
  *
  * <ul>
  *   <li>{@code none}: the bench alone, with an idle view server.
  *   <li>{@code one}: one view is taken, and all of the bench's orders are scanned in it.
  *   <li>{@code jobs}: the planning service runs too. Views are taken and added up until the bench ends, and a node is killed during
- *       the sixth. The first two are compared, and keys are then restored from the last.
+ *       the second. The first and the last are compared, and keys are then restored from the first.
  * </ul>
  */
 public class ViewsBench {
@@ -49,20 +53,25 @@ public class ViewsBench {
     static final int ORDERS = 200_000;
     static final int VOYAGES = 2000;
 
+    /** What is left of the bench for the comparison and the restore, and for a view that has just been begun. */
+    static final long RESTORE_NS = 20_000_000_000L;
+
     public static void main(String[] arguments) throws Exception {
         String[] cores = arguments[0].split("-");
         int first = Integer.parseInt(cores[0]);
         int each = (Integer.parseInt(cores[1]) + 1 - first) / NODES;
-        Path home = Files.createTempDirectory(Files.createDirectories(Path.of(".driftwood")), "views-");
+        Path home = Files.createTempDirectory(Files.createDirectories(Path.of(arguments[5])), "views-");
         ClusterPlan plan = new ClusterPlan(home, NODES).freePorts(17_000, 17_999).memory(4L << 30).cores(
                 node -> IntStream.range(0, each).mapToObj(i -> "" + (first + (node - 1) * each + i)).collect(Collectors.joining(",")),
                 true);
         LocalViewServer server = new LocalViewServer(home);
+        Runtime.getRuntime().addShutdownHook(new Thread(server::kill));
         Process bench = null;
         try (LocalCluster cluster = LocalCluster.start(plan)) {
             String address = server.start(plan.basePort() + 2 * NODES, "--every=never", "--gap=0s", "--keep=30s");
             HeapViews views = HeapViews.at(Options.seeds(address).deadline(Duration.ofSeconds(30)));
-            PlanningService service = arguments[4].equals("jobs") ? load(Driftwood.connect(cluster.options())) : null;
+            Driftwood heap = arguments[4].equals("jobs") ? Driftwood.connect(cluster.options()) : null;
+            PlanningService service = heap == null ? null : load(heap);
             bench = new ProcessBuilder(
                             "./driftwood", "bench", "--plain", "--seeds", String.join(",", cluster.seeds()),
                             "--planner-cores", arguments[1], "--rate", arguments[2], "--seconds", arguments[3],
@@ -81,7 +90,13 @@ public class ViewsBench {
             });
             running.await();
             long endNs = System.nanoTime() + (WARM_UP_S + Long.parseLong(arguments[3])) * 1_000_000_000;
-            if (service != null) jobs(cluster, views, service, endNs);
+            if (service != null) {
+                jobs(cluster, views, service, endNs);
+                // The bench's audit counts every object, so nothing may be held or changed by then.
+                service.close();
+                heap.close();
+                System.out.printf("That was over %.0f s before the bench's end.%n", -secondsSince(endNs));
+            }
             if (arguments[4].equals("one")) {
                 Thread.sleep((WARM_UP_S + 5) * 1000);
                 try (HeapView view = take(views)) {
@@ -89,8 +104,14 @@ public class ViewsBench {
                 }
             }
             reader.join();
-            Files.write(Path.of(".driftwood", "views-bench.log"), said);
-            said.subList(Math.max(0, said.size() - 8), said.size()).forEach(System.out::println);
+            if (bench.waitFor() != 0) said.stream().filter(line -> !line.matches("\\s.*|.*=.*")).forEach(System.out::println);
+            JsonNode figures = new ObjectMapper().readTree(home.resolve("bench/bench.json").toFile());
+            for (String name : List.of("replans_per_s", "missed", "wrong", "disk_stalled_percent", "p50_ms", "p99_ms", "p999_ms"))
+                System.out.print(name + " " + figures.get(name) + "; ");
+            System.out.print("\nEach second's p99:");
+            for (JsonNode second : figures.get("timeline"))
+                if (!second.get("warm_up").asBoolean()) System.out.printf(" %.0f", second.get("p99_ms").asDouble());
+            System.out.println();
         } finally {
             if (bench != null) bench.destroy();
             server.kill();
@@ -142,23 +163,22 @@ public class ViewsBench {
         AtomicBoolean isOver = new AtomicBoolean();
         List<Thread> planners = IntStream.range(0, 8).mapToObj(i -> Thread.startVirtualThread(() -> plan(service, isOver))).toList();
         HeapView first = take(views);
-        scanBook(first);
-        int reports = 0;
-        for (; reports < 20 && System.nanoTime() - endNs < 0; reports++) {
-            if (reports == 5) Thread.startVirtualThread(() -> killSoon(cluster));
+        addUp(first);
+        int reports = 1;
+        for (; System.nanoTime() - endNs < -RESTORE_NS; reports++) {
+            if (reports == 1) Thread.startVirtualThread(() -> killSoon(cluster));
             try (HeapView view = take(views)) {
                 timed("A report that adds up", ORDERS, () -> addUp(view));
-                if (reports == 4) compare(service, first, view);
             }
         }
         System.out.println(reports + " of " + reports + " reports added up.");
         isOver.set(true);
         for (Thread planner : planners) planner.join();
-        restore(service, first, take(views));
+        restore(service, first, views.latest());
     }
 
     static void killSoon(LocalCluster cluster) {
-        java.util.concurrent.locks.LockSupport.parkNanos(500_000_000);
+        LockSupport.parkNanos(500_000_000);
         cluster.kill(NODES);
         System.out.println("A node has been killed.");
     }
@@ -187,7 +207,7 @@ public class ViewsBench {
     }
 
     static Map<String, Long> compare(PlanningService service, HeapView then, HeapView now) {
-        Map<String, Long> oldVersions = new java.util.HashMap<>();
+        Map<String, Long> oldVersions = new HashMap<>();
         timed("Keys compared", ORDERS, () -> service.orders().changes(then, now, change -> {
             check(change.before().version() < change.after().version(), "a change goes backwards");
             oldVersions.put(change.key(), change.before().version());
@@ -197,7 +217,7 @@ public class ViewsBench {
     }
 
     static void restore(PlanningService service, HeapView then, HeapView now) {
-        var changed = compare(service, then, now).entrySet().stream().limit(20_000).toList();
+        var changed = compare(service, then, now).entrySet().stream().limit(10_000).toList();
         Restoration how = Restoration.DEFAULT.owning(Reservation.class).sharing(Voyage.class, (tx, old) -> service.voyage(old.number()));
         timed("Keys restored by 32 threads", changed.size(), () -> Parallel.forEach(changed.size(), 32, turn -> Retry.run(() -> {
             var old = changed.get((int) turn);
