@@ -634,7 +634,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [published-port-names-no-address](published-port-names-no-address.md) | behind a published port, a refusal did not say which address was out of reach | fixed |
 | [sealed-enum-fails-late](sealed-enum-fails-late.md) | `declare` accepted a sealed interface that permits an enum, whose first write then threw | fixed |
 | [shared-authority-admits-services](shared-authority-admits-services.md) | any certificate that the authority had signed made a node | fixed |
-| [legacy-index-in-a-backup](legacy-index-in-a-backup.md) | an open backup can't be searched by an index that was waiting to be replaced | open |
+| [legacy-index-in-a-backup](legacy-index-in-a-backup.md) | an open backup can't be searched by an index that was waiting to be replaced | fixed |
 | [optional-index-stops-old-writers](optional-index-stops-old-writers.md) | during an upgrade, an index on an `Optional` stopped the last release's programs | fixed |
 | [repeated-entry-seems-unsynced](repeated-entry-seems-unsynced.md) | an entry that was repeated before its sync counted as durable only with its second copy | fixed |
 | [full-channel-blames-the-loop](full-channel-blames-the-loop.md) | failures beside a full channel were reported as an overload | fixed |

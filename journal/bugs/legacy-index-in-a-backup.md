@@ -1,6 +1,6 @@
 # legacy-index-in-a-backup: an open backup can't be searched by an index that was waiting to be replaced
 
-**Status.** Open. It loses nothing and gives no wrong answer.
+**Status.** Fixed. It lost nothing and gave no wrong answer.
 
 **Found by** an independent check, on real processes.
 
@@ -9,9 +9,9 @@ Without the index the map opens and reads whole. By the code, the same happens t
 
 **Cause.** Under protocol 11, `IndexUpkeep.prepare` builds a legacy index's successor, and a backup takes no write.
 
-**Fix.** None. To search the legacy index instead would be a few lines, and was not done: under protocol 11 a program may give that name any path, and the heap does not remember the function. A search could then miss entries, where today it is refused.
-It would be sound if `open` first compared the index with the whole map, which is the scan that [was removed](../indexes-are-data.md).
+**Fix.** A backup or a view builds no index. A search by one that it lacks, or can't trust, scans the map and works out each value's keys, which gives what the index would if it were built.
+To search the legacy index instead would be unsound: under protocol 11 a program may give that name any path, and the heap does not remember the function.
 
-**Test.** `OnlineBackupTest.aMapOpensWithALegacyIndexThatHadNotBeenReplaced` is expected to fail.
+**Test.** `OnlineBackupTest.aMapOpensWithALegacyIndexThatHadNotBeenReplaced`, and `MapViewsTest` for an index that was built after the view.
 
-**Cost.** None.
+**Cost.** Such a search takes as long as a scan.

@@ -27,7 +27,6 @@ import io.driftwood.client.typed.Schema;
 import io.driftwood.client.typed.TypedScope;
 import io.driftwood.embedded.OpenBackup;
 import io.driftwood.system.Commands;
-import io.driftwood.testing.KnownBug;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -302,7 +301,6 @@ class OnlineBackupTest extends ClusterCase {
     record Order(List<Integer> voyages) {}
 
     @Test
-    @KnownBug("legacy-index-in-a-backup")
     void aMapOpensWithALegacyIndexThatHadNotBeenReplaced() {
         start(plan(3)).awaitSettled(PATIENCE);
         Index<Order, Integer> byVoyage = Index.ofEach("voyage", Integer.class, Order::voyages);
