@@ -241,7 +241,6 @@ final class ShardLeader {
         }
         if (loggedProtocol < routes.map().protocol()) logProtocol(routes.map().protocol());
         if (loggedProtocol >= ShardSettings.SINCE_PROTOCOL && mapOfSettings != routes.map()) logSettings(routes.map());
-        if (io.driftwood.platform.Sw.on(2)) { arrivals.endTurn(); deliveries.endTurn(); log.flush(); }
         handler.endTurn();
         arrivals.endTurn();
         deliveries.endTurn();

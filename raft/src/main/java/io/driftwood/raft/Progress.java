@@ -232,8 +232,6 @@ final class Progress {
         return true;
     }
 
-    void sendNew() { if (successor == null && state == State.REPLICATE && nextIndex > log.baseIndex()) replicate(true); }
-
     private void heartbeat() {
         // In the gaps between bursts too, or a follower would always be one entry behind.
         boolean hasNews = toldCommitIndex < log.commitIndex() && matchIndex == log.lastIndex();

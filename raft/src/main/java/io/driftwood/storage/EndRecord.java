@@ -232,14 +232,13 @@ final class EndRecord {
     private void write() {
         ends[next] = 0;
         beganNs = loop.nanoTime();
-        if (io.driftwood.platform.Sw.on(128)) loop.schedule(0, () -> written(null)); else disk.write(Disk.IoQueue.LOG_END, FILES.get(next), 0, buffer, true, onWritten);
+        disk.write(Disk.IoQueue.LOG_END, FILES.get(next), 0, buffer, true, onWritten);
     }
 
     private void written(@Nullable String failure) {
         if (failure == null) {
             recorded = end;
             tookNs = loop.nanoTime() - beganNs;
-io.driftwood.platform.Sw.add(2, tookNs);
             ends[next] = end;
             lengths[next] = HEADER_BYTES + copyBytes;
             next = 1 - next;

@@ -34,6 +34,6 @@ final class Linger {
 
     long leftNs(long nowNs) {
         boolean isWorthIt = Integer.bitCount(overlaps) >= 3 && recentBytes * MAX_NS >= blockBytes * recentNs;
-        return isWorthIt && !io.driftwood.platform.Sw.on(8) ? beganNs + MAX_NS - nowNs : 0;
+        return isWorthIt ? beganNs + MAX_NS - nowNs : 0;
     }
 }

@@ -32,7 +32,7 @@ final class Reaper {
 
     /** See {@link io.driftwood.platform.Loop#reap}. */
     void midTurn(Actor actor, long nowNs) {
-        if (nowNs - reapedNs < (io.driftwood.platform.Sw.on(32) ? 400_000 : EVERY_NS) || !io.driftwood.platform.Sw.on(1)) return;
+        if (nowNs - reapedNs < EVERY_NS) return;
         reapedNs = nowNs;
         task.run();
         sockets.context.isHurrying = true;

@@ -320,7 +320,6 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements FrameD
         if (written > 0) {
             sentNs = context.writingNs;
             context.counters.packetsSent++;
-io.driftwood.platform.Sw.add(3, 0);
             context.counters.bytesSent += written;
         }
         if (hasFrames && context.writingNs - heardNs >= QUIET_NS) awaitsAnswer = true;
