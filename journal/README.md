@@ -39,6 +39,8 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | [A replan that books](booking-replan.md) | It commits in two rounds, and never waits for room to prepare while it holds some | The aim of 10 ms is missed |
 | [Deliveries wait for an entry](riding-deliveries.md) | New objects wait up to 2 ms at their destination, and decisions go at once | 16.5 packets for a replan among 40 simulated nodes, from 18.4 |
 | [Finding what has just been posted](finding-posts.md) | An index that seldom forgets, and pipelined deliveries | Retries went from 0.4 ms of a replan's mean time to none, at 340,000 a second |
+| [Reading a plan in one request](home-copies.md) | The home keeps copies of the immutable objects that it has posted | 1.3 requests for a read, where there were 2.1. The median fell by a fifth |
+| [Waiting for a lock](lock-wakes.md) | The leader wakes whoever it has turned down, and a single attempt's commit loses at once | A booking replan's p99 is about halved |
 | [Transactions that keep losing](contention.md) | After four conflicts, queue for the objects | 14 of 15 long transactions were refused, and now none. One hot object does 41% fewer |
 | [Leases of messages](message-leases.md) | Keep a message in its channel until it is acknowledged, which a commit can do | Three kills of a worker lost 32 of 10,000 jobs, and three open bugs had proofs that the old contract could not be kept |
 | [Watches](watches.md) | Run a read-only transaction again when its read set changes, and let leaders forget | A plain read of a key could show half of a transaction, and every lost message is mended by repeating one |

@@ -1,6 +1,7 @@
 # Finding what has just been posted
 
 **Decision.** The outbox's index has buckets of eight. A large delivery does not wait for the last one's acknowledgement, and a busy outbox keeps delivered objects for 5 ms more.
+[The home's copies](home-copies.md) have since replaced that index and those 5 ms.
 
 ## The problem
 

@@ -36,7 +36,7 @@ public final class CopyBatch {
         added += (-(Refs.shard(ref) ^ shard) & -Refs.shard(ref)) >>> 31;
     }
 
-    /** Fetches the next level, and returns how many of its objects have copies. They are good until the next is added. */
+    /** Fetches the next level, and returns how many of its objects have copies. They are good until the shard next posts. */
     public int fetch() {
         int count = added;
         added = 0;
