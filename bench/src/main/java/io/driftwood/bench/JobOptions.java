@@ -136,12 +136,12 @@ final class JobOptions {
         return seeds.isEmpty();
     }
 
-    /** A planner is one busy thread, and each lengthens every node's turn, so fewer than the cores is quicker. */
+    /** A planner is one busy thread, and each lengthens every node's turn, so fewer than the cores is quicker. A blocking one is two. */
     int localPlanners() {
         if (planners >= 0) return planners;
         int cores = plannerCores.isEmpty()
                 ? Runtime.getRuntime().availableProcessors() / (startsCluster() ? 8 : 1)
-                : CoreSet.parse(plannerCores).size() * 3 / 4;
+                : CoreSet.parse(plannerCores).size() * (blocking ? 2 : 3) / 4;
         return Math.max(2, cores);
     }
 
@@ -150,7 +150,16 @@ final class JobOptions {
         if (plannerLoops != 0) return plannerLoops;
         int cores = CoreSet.parse(plannerCores).size();
         if (cores == 0) cores = Runtime.getRuntime().availableProcessors();
-        return !startsCluster() && cores >= 2 * localPlanners() ? 2 : 1;
+        return !blocking && !startsCluster() && cores >= 2 * localPlanners() ? 2 : 1;
+    }
+
+    /**
+     * For a blocking planner's virtual threads, or 0 for the JDK's choice. That is one for every core, and those that share a core with a
+     * loop spend their time waking and sleeping (journal/blocking-calls.md).
+     */
+    int plannerCarriers() {
+        if (!blocking || plannerCores.isEmpty()) return 0;
+        return Math.max(1, CoreSet.parse(plannerCores).size() / localPlanners() - plannerLoops());
     }
 
     int allPlanners() {

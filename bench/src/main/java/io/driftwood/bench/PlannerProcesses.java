@@ -45,6 +45,8 @@ public final class PlannerProcesses implements AutoCloseable {
             command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
             command.addAll(jvmOptions());
             if (options.plannerLoops() > 1) command.addAll(jvmOptionsFor(options.plannerLoops()));
+            if (options.plannerCarriers() > 0)
+                command.add("-Djdk.virtualThreadScheduler.parallelism=" + options.plannerCarriers());
             if (options.plannerJvm.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC")))
                 command.addAll(COLLECTOR);
             command.addAll(options.plannerJvm);
