@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -46,5 +47,25 @@ class SleepersTest {
             for (Thread thread : threads) thread.join();
             assertEquals(6 * round, roused.get());
         }
+    }
+
+    @Test
+    void aWaiterThatSharesTheTimerStillLooksAfterItsCall() throws InterruptedException {
+        List<CompletableFuture<Boolean>> calls = new ArrayList<>();
+        for (int i = 0; i < 10; i++) {
+            CompletableFuture<Boolean> call = new CompletableFuture<>();
+            calls.add(call);
+            Thread thread = new Thread(() -> {
+                Waiter<Boolean> waiter = new Waiter<>(call, answered -> {});
+                waiter.sleepers = sleepers;
+                waiter.lookAfter = lost -> call.complete(true);
+                waiter.block();
+            });
+            thread.setDaemon(true);
+            thread.start();
+            threads.add(thread);
+        }
+        for (Thread thread : threads) thread.join();
+        assertEquals(10, calls.stream().filter(CompletableFuture::isDone).count());
     }
 }
