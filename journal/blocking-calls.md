@@ -1,7 +1,8 @@
 # Making blocking calls quick
 
 **Decision.** The loop wakes one of the threads that a turn has answered, and they wake the rest, as a tree. A thread that is alone spins for up
-to 150 µs, and the loop polls for it, while that pays. The bench bounds its virtual threads.
+to 150 µs, and the loop polls for it, while that pays. The bench bounds its virtual threads, and gives each
+planner one core to carry them. Many virtual threads share one timer.
 
 **The problem.** The documents recommend blocking calls, and nothing measured them. At `1c855ed` a blocking replan got 40% of the rate of one with futures,
 with the loop mostly in the kernel. A read from one thread took 0.29 ms against Redis's 0.08. Each call put two threads to sleep and woke them, and on these virtual machines
@@ -67,3 +68,36 @@ Two planners on four cores, three nodes on six, data in memory, and steps of 4 s
 
 So within 10 ms blocking calls did 80% as much, in one coarse run, for 1.5 times the CPU. Without that limit they did more, since they use a planner's second core. An earlier run, in which the host took up to
 3.5 s of the cores in a second, had no step of either kind within 10 ms.
+
+## A shared timer
+
+A waiter sleeps for half a second at most, so that it can look after a call whose end was lost. For a virtual thread, to set that timer wakes the JDK's thread for timers, and so does cancelling it. In a profile
+that was 5.3 of a blocking replan's 36 µs. Now, once eight threads wait, only one has a timer, and it rouses the others if that runs out (`Sleepers`, `770033a7`).
+The loop could not keep that watch, since a dead loop is one of the things watched for. A thread of its own could, but would have to be started and stopped.
+
+By itself it took a replan from 30.8 to 27.5 µs, in one run of [the scratch program](one-attempt.md#how-it-was-measured). With [the attempt's two steps](one-attempt.md), in turn with `cd79f8ed`, four planners
+on eight cores were offered 160,000 a second:
+
+| | before | after |
+|---|---|---|
+| thousands missed, of 960 | 756, 791, 459 | 0, 0, 0 |
+| p99, ms | over 60,000 | 49, 42, 26 |
+
+## A core for the loop, and one for the threads
+
+The bench ran six planners on eight cores, and each JVM had a carrier for every core. A quarter of their time went to waking carriers and putting them to sleep. With `--blocking` and `--planner-cores` it now runs one
+planner for every two cores, pinned, with one carrier. That is a change to the bench, and not to the client. It was timed in turn with `020a2a4f`, on a quiet machine, with data on a tmpfs. Futures ran on the machine's other half.
+
+```sh
+./driftwood bench --plain --blocking --orders-per-node 100000 --node-cores 16-23 --planner-cores 24-31 \
+    --step=rate=140000,warm-up=18,seconds=3 --step=rate={200,260,320}000,warm-up=1,seconds=3 --rate 1000 --warm-up 0 --seconds 1
+```
+
+| | six planners | four, with one carrier each | futures, six planners |
+|---|---|---|---|
+| at 200,000: p99, ms | 38, 83, 32 | 14, 11, 23 | 24, 13, 10 |
+| at 200,000: the planners' busy cores | 7.5, 7.8, 7.7 | 5.1, 4.3, 5.0 | 4.0, 4.0, 3.9 |
+| at 260,000: p99, ms | overloaded | 187, 29, 215 | 47, 24, 53 |
+| at 320,000: thousands done a second | 219, 174, 204 | 279, 320, 281 | 320, 313, 320 |
+
+The aim was 85% of the futures' rate within 10 ms. **These runs do not show that:** blocking calls met 10 ms at no step, and futures at few. Nor was the futures' limit reached, so the last row flatters blocking calls.
