@@ -30,6 +30,7 @@ public final class GcCoordinator {
     private final ShardStatusTracker tracker;
     private final CyclePacer pacer;
     private final FenceBroadcast fences;
+    private final ShardPatience patience;
 
     private OutageBoundary boundary;
     private @Nullable GcCycle cycle;
@@ -58,6 +59,7 @@ public final class GcCoordinator {
         this.settings = settings;
         this.tracker = new ShardStatusTracker(directory, tree, loop, settings);
         this.pacer = new CyclePacer(settings);
+        this.patience = new ShardPatience(settings.absentNs());
         this.fences = new FenceBroadcast(directory, tracker, loop, settings.resendNs());
         this.idleSinceNs = loop.nanoTime();
         this.nextCycleNs = idleSinceNs;
@@ -87,6 +89,7 @@ public final class GcCoordinator {
         long periodNs = pacer.pollPeriodNs(latest);
         loop.schedule(Math.min(periodNs, settings.resendNs() / 4), this::tick);
         fences.tick(open);
+        observeAbsences();
         // Marks and frees are logged too, so a stage that drags on may be waiting for a log that is stuck.
         int[] suspects =
                 cycle != null && loop.nanoTime() - cycle.stageSinceNs > settings.absentNs() ? cycle.shards : new int[0];
@@ -123,8 +126,18 @@ public final class GcCoordinator {
         // Q5: a partial cycle that waited too would put the full one off for a lease, and no successor would know of
         // the wait (Q6).
         boolean mayWait = waitsForSilentPrograms && running.boundary.isNone();
-        return IntStream.of(running.shards).anyMatch(tracker::isShardAbsent)
+        return IntStream.of(running.shards).anyMatch(this::isLeftOut)
                 || (!mayWait && IntStream.of(running.waitingForPrograms()).anyMatch(tracker::isProgramSilent));
+    }
+
+    private void observeAbsences() {
+        int[] open = directory.openShards();
+        patience.observe(tracker.absences(open), pacer.hasRoomToWait(tracker.latest(open), loop.nanoTime()));
+    }
+
+    /** Q8. One that the boundary lacks stays out, or to wait for it would make all that is young old. */
+    private boolean isLeftOut(int shard) {
+        return tracker.isShardAbsent(shard) && (boundary.lacksShard(shard) || !patience.waitsFor(shard));
     }
 
     private boolean isProgramAbsent(int program) {
@@ -137,7 +150,7 @@ public final class GcCoordinator {
     }
 
     public boolean isAnyShardAbsent() {
-        return IntStream.of(directory.openShards()).anyMatch(tracker::isShardAbsent);
+        return IntStream.of(directory.openShards()).anyMatch(this::isLeftOut);
     }
 
     /** Q5: whether the next cycle is to be a full one, that waits until each of its programs has reported or expired. */
@@ -162,7 +175,7 @@ public final class GcCoordinator {
         if (latestCycle == 0 && !boundary.isNone() && !tracker.knowsWhoIsSilent()) return;
         long nowNs = loop.nanoTime();
         int[] present = IntStream.of(directory.openShards())
-                .filter(shard -> !tracker.isShardAbsent(shard))
+                .filter(shard -> !isLeftOut(shard))
                 .toArray();
         if (directory.openingShards().length > 0 && nowNs - nextOpeningNs >= 0) openShards();
         else if (present.length > 0 && nowNs - nextCycleNs >= 0 && pacer.isDue(tracker.latest(present), nowNs)) begin();
@@ -202,7 +215,7 @@ public final class GcCoordinator {
     private void begin() {
         ExpiredPrograms programs = directory.programs();
         int[] absentShards = IntStream.of(directory.openShards())
-                .filter(tracker::isShardAbsent)
+                .filter(this::isLeftOut)
                 .toArray();
         int[] absentPrograms =
                 IntStream.of(programs.live()).filter(this::isProgramAbsent).toArray();
@@ -272,8 +285,12 @@ public final class GcCoordinator {
         if (boundary.isNone()) pacer.wasFull();
         else if (cycle.opensBoundary()) pacer.openedBoundary(answers);
         lastWaitNs = waitsForSilentPrograms ? cycle.reportsNs : 0;
-        if (boundary.isNone()) waitsForSilentPrograms = false;
+        if (boundary.isNone()) {
+            waitsForSilentPrograms = false;
+            patience.fullCycleEnded();
+        }
         cycle = null;
+        observeAbsences();
         if (boundary.id() != latestCycle) {
             directory.completeCycle(latestCycle, boundary.isNone(), pacer.lastCycleNs() / 1_000_000);
         }

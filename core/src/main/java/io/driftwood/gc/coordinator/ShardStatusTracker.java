@@ -114,6 +114,18 @@ final class ShardStatusTracker {
         return isOverdue(unansweredSinceNs.get(shard)) || isOverdue(unloggedSinceNs.get(shard));
     }
 
+    /** Those of these shards that are absent, and for how long each has been silent. */
+    Map<Integer, Long> absences(int[] shards) {
+        long nowNs = loop.nanoTime();
+        Map<Integer, Long> silences = new TreeMap<>();
+        for (int shard : shards) {
+            if (!isShardAbsent(shard)) continue;
+            long unansweredNs = nowNs - unansweredSinceNs.getOrDefault(shard, nowNs);
+            silences.put(shard, Math.max(unansweredNs, nowNs - unloggedSinceNs.getOrDefault(shard, nowNs)));
+        }
+        return silences;
+    }
+
     private boolean isOverdue(@Nullable Long sinceNs) {
         return sinceNs != null && isTooLong(loop.nanoTime() - sinceNs);
     }
