@@ -25,9 +25,13 @@ public final class CycleState {
     /** With the outbox's, as many as eight of the widest objects have. */
     private static final int MAX_PREPARED_ROOM = 2 << 20;
 
+    /** The version of the protocol that brought G16. */
+    private static final int SPARES_FINISHED_SINCE = 11;
+
     private final Heap heap;
     private final HeldObjects held;
     private int maxRemoteSatb;
+    private boolean sparesFinished;
 
     private long cycle;
     private Phase phase = Phase.SWEPT;
@@ -82,6 +86,21 @@ public final class CycleState {
         maxRemoteSatb = most;
     }
 
+    /** U3: only the log may say so. */
+    public void switchTo(int protocol) {
+        sparesFinished = protocol >= SPARES_FINISHED_SINCE;
+    }
+
+    /** G16: whether the barrier passes over the edges that this object loses. No leader may scan it then (G8). */
+    public boolean isSpared(int slot) {
+        return sparesFinished && finished.get(slot);
+    }
+
+    /** G16. Before TRACE every edge that ever exists counts, so no one image would do. */
+    boolean canFinishByBarrier() {
+        return sparesFinished && phase == Phase.TRACING;
+    }
+
     /** The shard writes it apart from the rest, since it came with a later version. */
     public HeldObjects held() {
         return held;
@@ -133,13 +152,8 @@ public final class CycleState {
         return unsortedCuts;
     }
 
-    /** The share of their bound that the remote SATB queue and the unsorted cuts have reached together. */
-    public double remoteSatbFullness() {
-        return remoteSatbFullness(0);
-    }
-
-    /** The same, if so many more were to join them. */
-    public double remoteSatbFullness(int more) {
+    /** The share of their bound that the remote SATB queue and the unsorted cuts would reach together, with so many more. */
+    public double remoteSatbFullness(long more) {
         return (double) (queued() + more) / (maxRemoteSatb + transitRoom);
     }
 

@@ -17,6 +17,9 @@ import java.util.function.LongConsumer;
 public final class EdgeWriter {
     private static final int PIECE_REFS = 4096;
 
+    /** G16: a write that cuts one in so many of a wide object's references has the rest queued too, and later ones cost nothing. */
+    private static final int FINISHING_PART = 8;
+
     /** So many nulls, and also the image of an object with no fields. */
     private static final byte[] ZEROS = new byte[Long.BYTES * PIECE_REFS];
 
@@ -118,15 +121,19 @@ public final class EdgeWriter {
         int had = refCount(slot);
         KeptRefs kept = new KeptRefs(field -> refIn(image, at, field), ObjectLayout.refs(Bytes.i64(image, at)), had);
         int steps = barrier.maxComparisons();
+        int keptCount = 0;
+        int keptEnd = 0;
         for (int field = 0; field < had; ) {
-            int count = Math.min(PIECE_REFS, had - field);
-            heap.copy(slot, ObjectLayout.refOffset(field), Long.BYTES * count, piece.truncate(0));
+            int count = copyPiece(slot, field, had);
             int done = steps > 0 ? 0 : count;
             if (done > 0) barrier.onDeleteUnread(slot, piece.array(), count);
             for (; done < count && steps > 0; steps--) {
                 long ref = Bytes.i64(piece.array(), Long.BYTES * done);
                 if (kept.has(field + done, ref)) {
-                    done += runOfKept(done, image, at, field + done, kept.shift());
+                    int run = runOfKept(done, image, at, field + done, kept.shift());
+                    done += run;
+                    keptCount += run;
+                    keptEnd = field + done;
                 } else {
                     barrier.onDelete(slot, had, ref);
                     done++;
@@ -134,6 +141,22 @@ public final class EdgeWriter {
             }
             field += done;
         }
+        if (had - keptCount >= had / FINISHING_PART && barrier.canFinish(slot)) finish(slot, keptEnd);
+    }
+
+    /** G16: queues the references before this field too. All the later ones have been cut. */
+    private void finish(int slot, int end) {
+        for (int field = 0; field < end; field += PIECE_REFS) {
+            int count = copyPiece(slot, field, end);
+            barrier.onScanUnread(piece.array(), count);
+        }
+        barrier.finish(slot);
+    }
+
+    private int copyPiece(int slot, int field, int end) {
+        int count = Math.min(PIECE_REFS, end - field);
+        heap.copy(slot, ObjectLayout.refOffset(field), Long.BYTES * count, piece.truncate(0));
+        return count;
     }
 
     /** How many of the piece's references in a row are null, or are in the image at their own fields, or are there shifted. */

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * report, and then erase the original.
  *
  * <p>Ours differs in two ways. It runs on every member, as part of applying the log, so what it records outlives the
- * leader. And it does not spare holders that have been scanned, because their mark bits die with the leader.
+ * leader. And it spares a holder that has been scanned only once the log says so, because mark bits die with the leader.
  */
 public final class SatbBarrier {
     /** Stands for the holder of a pin. No object has this slot. */
@@ -83,6 +83,22 @@ public final class SatbBarrier {
         if (isActiveFor(holder)) state.enqueueUnsorted(refs, count);
     }
 
+    /** G16: whether {@link #finish} would spare the holder. */
+    boolean canFinish(int holder) {
+        return state.canFinishByBarrier() && isActiveFor(holder);
+    }
+
+    /** G16: takes references that the holder keeps, in place of a scan. */
+    void onScanUnread(byte[] refs, int count) {
+        state.enqueueUnsorted(refs, count);
+    }
+
+    /** G16: every reference that the holder has has been queued. */
+    void finish(int holder) {
+        // G7: they may have overflowed the queue.
+        if (canFinish(holder)) state.finished().set(holder);
+    }
+
     int maxComparisons() {
         return state.maxComparisons();
     }
@@ -115,6 +131,7 @@ public final class SatbBarrier {
 
     /** A holder that was allocated black is never scanned, and holds only what a program could reach after its report. */
     boolean isActiveFor(int holder) {
+        if (state.isSpared(holder)) return false;
         return state.phase().isMarking() && !state.allocatedBlack().get(holder);
     }
 

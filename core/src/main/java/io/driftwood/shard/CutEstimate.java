@@ -14,7 +14,7 @@ import io.driftwood.wire.RequestPlace;
 /** G9: about how many references some requests can cut, or bring for later ones to cut. No answer rests on it. */
 final class CutEstimate {
     /** For what can't be told beforehand. */
-    private static final long UNKNOWN = Integer.MAX_VALUE;
+    private static final long UNKNOWN = ObjectLayout.MAX_REFS;
 
     private static final int TARGET = Long.BYTES;
     private static final int FIELD = TARGET + Integer.BYTES;

@@ -20,6 +20,7 @@ import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.MessageType;
+import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Milestone;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Routes;
@@ -74,11 +75,7 @@ final class RequestHandler {
     /** G9. A frame that cuts so many references to other shards is a flood. */
     private static final int FLOOD_CUTS = 4096;
 
-    /** Of the remote SATB queue. Marks that keep pace leave it shorter. */
-    private static final double BEHIND_FULLNESS = 0.25;
-
-    /** How long a flood's program waits if that queue is all but full. */
-    private static final long MAX_HOLD_NS = 1_500_000_000;
+    private static final int LARGE_WRITE_BYTES = 128 << 10;
 
     private final Group group;
     private final Loop loop;
@@ -131,10 +128,8 @@ final class RequestHandler {
         /** A1: what has been left out of those frames in the log, and took credit all the same. */
         long unloggedBytes;
 
-        /** G9: whether any of its frames was a flood, and when the latest was applied. */
-        boolean hasFlooded;
-
-        long floodedNs;
+        /** G9: the latest in which one of its frames was a flood. */
+        long floodedInCycle = -1;
 
         ClientConnection(long id, Link link) {
             this.id = id;
@@ -410,7 +405,11 @@ final class RequestHandler {
         int kept = session == null ? 0 : session.replies.countAfter(write.resolved());
         if (kept + client.writesWaiting >= MessageType.MAX_WRITES_IN_FLIGHT) return;
         if (session == null && !hasRoomForSession()) return;
-        if (!isHeldBack(client, body) && propose(id, client, body)) client.lastProposed = number;
+        long flood = floodIn(client, body);
+        // G9. A program that cuts references faster than their marks are answered would have every cycle given up.
+        if ((flood > 0 && !collector.admitsCuts(flood)) || !propose(id, client, body)) return;
+        client.lastProposed = number;
+        if (flood > 0) collector.expectCuts(flood);
     }
 
     /** M2. A refusal would itself need a session, so the frame is dropped, and sent again. */
@@ -419,19 +418,21 @@ final class RequestHandler {
     }
 
     /**
-     * G9. A program that cuts references faster than their marks are answered would have every cycle given up. So its next
-     * flood is dropped, and sent again, as is anybody's large one. A frame that cuts few references never waits.
+     * G9: how many references the frame may cut, if it may be a flood, and otherwise 0. A large one may cut as many as it brings.
+     * It is read only if it would have to wait, or its program has shown that its small ones can cut as many.
      */
-    private boolean isHeldBack(ClientConnection client, Reader body) {
-        return (!collector.admitsWrite(body.remaining()) || isAheadOfMarks(client))
-                && CutEstimate.of(requestsOf(body, WriteMessage.HEAD_BYTES), state.heap) >= FLOOD_CUTS;
+    private long floodIn(ClientConnection client, Reader body) {
+        if (!collector.isBarrierOn()) return 0;
+        if (client.floodedInCycle != state.collector.cycle()) {
+            if (body.remaining() < LARGE_WRITE_BYTES) return 0;
+            if (collector.admitsCuts(body.remaining() / Long.BYTES)) return body.remaining() / Long.BYTES;
+        }
+        long cuts = CutEstimate.of(requestsOf(body, WriteMessage.HEAD_BYTES), state.heap);
+        return cuts < FLOOD_CUTS ? 0 : cuts;
     }
 
-    /** Only for a while, since the marks may be for a shard that is down. */
     private boolean isAheadOfMarks(ClientConnection client) {
-        if (!client.hasFlooded) return false;
-        double fullness = state.collector.remoteSatbFullness();
-        return fullness > BEHIND_FULLNESS && loop.nanoTime() - client.floodedNs < fullness * MAX_HOLD_NS;
+        return client.floodedInCycle == state.collector.cycle() && !collector.admitsCuts(ObjectLayout.MAX_REFS);
     }
 
     private boolean propose(long id, ClientConnection client, Reader body) {
@@ -513,9 +514,7 @@ final class RequestHandler {
         if (client == null) return;
         writeCredit.answered(client.writeShare, bytes + client.unloggedBytes, count, applyingSinceNs);
         client.unloggedBytes = 0;
-        if (remoteCuts < FLOOD_CUTS) return;
-        client.hasFlooded = true;
-        client.floodedNs = loop.nanoTime();
+        if (remoteCuts >= FLOOD_CUTS) client.floodedInCycle = state.collector.cycle();
     }
 
     private void mark(long id, Link from, MarkMessage mark) {

@@ -128,6 +128,7 @@ final class ShardState implements RootProvider {
         if (!hasSettings() && version >= ShardSettings.SINCE_PROTOCOL) gaps.inherit(heap, mutator.limitBytes());
         boolean hadIds = copiesHaveIds();
         protocol = version;
+        collector.switchTo(version);
         if (!hadIds && copiesHaveIds()) forwarders.needsCensus = heap.objects() > 0;
         if (hasSettings()) adopt(settings);
     }

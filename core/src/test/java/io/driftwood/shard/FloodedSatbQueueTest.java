@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.gc.GcCommand;
 import io.driftwood.gc.Phase;
-import io.driftwood.testing.KnownBug;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Op;
@@ -26,6 +25,9 @@ class FloodedSatbQueueTest {
 
     /** So the other shard takes a million marks a second, and a writer that is not held back cuts four million. */
     private static final int BATCHES_PER_STEP = 50;
+
+    /** They fill the queue to within a hundredth of what a flood may take. */
+    private static final int WRITES_WITH_ROOM = 9;
 
     private final Rig rig = new Rig(1 << 30);
     private final BitSet acknowledged = new BitSet();
@@ -70,6 +72,10 @@ class FloodedSatbQueueTest {
         }
     }
 
+    private List<Client> clients(int count) {
+        return IntStream.range(0, count).mapToObj(_ -> new Client()).toList();
+    }
+
     /** No two have a reference in common. */
     private Writer image(Writer request) {
         request.i64(ObjectLayout.header(0, WIDTH, 0, 0));
@@ -108,11 +114,40 @@ class FloodedSatbQueueTest {
     }
 
     @Test
-    @KnownBug("wide-writes-wait")
     void aBurstThatTheQueueHasRoomForDoesNotWait() {
         Client writer = new Client();
         rig.barrierOn(1);
-        for (int writes = 0; writes < 5; writes++) assertTrue(writer.replaceAll(), "held back after " + writes);
+        for (int writes = 0; writes < WRITES_WITH_ROOM; writes++) assertTrue(writer.replaceAll(), "held back after " + writes);
+    }
+
+    @Test
+    void onceTracingHasBegunAnObjectMayBeRewrittenForEver() {
+        rig.switchTo(11);
+        Client writer = new Client();
+        rig.setRoot(writer.object);
+        rig.barrierOn(1);
+        rig.collects = false;
+        rig.trace(1);
+        for (int writes = 0; writes < 30; writes++) assertTrue(writer.replaceAll(), "held back after " + writes);
+        rig.collects = true;
+        while (!rig.poll().passive()) step(Integer.MAX_VALUE);
+        assertEquals(WIDTH, acknowledged.nextClearBit(0), "what it had at TRACE is marked");
+        assertEquals(WIDTH, acknowledged.length(), "and nothing that it had later");
+    }
+
+    @Test
+    void writesThatAreStillOnTheirWayThroughTheLogTakeRoomToo() {
+        List<Client> writers = clients(12);
+        rig.barrierOn(1);
+        for (Client writer : writers.subList(0, WRITES_WITH_ROOM - 1)) assertTrue(writer.replaceAll());
+        rig.isLogStuck = true;
+        writers.subList(WRITES_WITH_ROOM - 1, writers.size()).forEach(Client::replaceAll);
+        rig.isLogStuck = false;
+        rig.settle();
+        assertEquals(Phase.BARRIER_ON, rig.poll().phase());
+        assertEquals(
+                1,
+                writers.stream().filter(writer -> !writer.link.frames.isEmpty()).count());
     }
 
     @Test
@@ -120,19 +155,20 @@ class FloodedSatbQueueTest {
         Client writer = new Client();
         Client other = new Client();
         rig.barrierOn(1);
-        for (int writes = 0; writer.replaceAll(); writes++) assertTrue(writes < 5);
+        for (int writes = 0; writer.replaceAll(); writes++) assertTrue(writes < WRITES_WITH_ROOM);
         for (int writes = 0; writes < 5; writes++) assertTrue(other.replaceOne());
     }
 
     @Test
     void nobodyWaitsOnceTheMarkIsOver() {
         Client writer = new Client();
+        List<Client> others = clients(WRITES_WITH_ROOM);
         rig.setRoot(writer.object);
-        for (int garbage = 0; garbage < 3; garbage++) rig.results(image(new Writer().code(Op.ALLOCATE)));
         rig.barrierOn(1);
         rig.trace(1);
         while (!rig.poll().passive()) step(Integer.MAX_VALUE);
-        for (int writes = 0; writer.replaceAll(); writes++) assertTrue(writes < 5);
+        for (Client other : others) assertTrue(other.replaceAll());
+        assertFalse(writer.replaceAll());
         rig.command(new GcCommand.Sweep(1));
         rig.failOver();
         assertEquals(Phase.SWEEPING, rig.poll().phase());
@@ -152,8 +188,7 @@ class FloodedSatbQueueTest {
 
     @Test
     void theCycleSurvivesADozenSuchWritersAtOnce() {
-        List<Client> writers =
-                IntStream.range(0, 12).mapToObj(_ -> new Client()).toList();
+        List<Client> writers = clients(12);
         rig.barrierOn(1);
         for (int steps = 0; steps < 100; steps++) {
             writers.forEach(Client::replaceAll);
@@ -202,7 +237,7 @@ class FloodedSatbQueueTest {
 
     /** One burst, which is all answered. Returns the program that made it. */
     private Client emptyArrays(boolean duringMark) {
-        List<Client> owners = List.of(new Client(), new Client(), new Client());
+        List<Client> owners = clients(WRITES_WITH_ROOM);
         if (duringMark) rig.barrierOn(1);
         Client writer = owners.getFirst();
         for (Client owner : owners)

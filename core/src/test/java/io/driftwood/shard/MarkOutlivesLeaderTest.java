@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.driftwood.gc.CollectorSettings;
 import io.driftwood.gc.GcCommand;
 import io.driftwood.gc.Phase;
+import io.driftwood.wire.MessageType;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Refs;
@@ -28,14 +29,17 @@ class MarkOutlivesLeaderTest {
         final Rig rig = new Rig(
                 1 << 30,
                 new CollectorSettings(8, 1L << 40, 1L << 40, 1L << 40, 42, 1 << 20, 1 << 12, 4, 24, 64, PROGRESS_NS));
+        /** The nulls make its scan last longer than it takes to log progress. */
+        final long[] fields = new long[3 * WIDTH];
+
         final long wide;
+        final long stray = rig.allocate();
         final Set<Long> live = new HashSet<>();
         final Set<Long> remote = new HashSet<>();
         final Set<Long> acknowledged = new HashSet<>();
 
         Scene() {
-            // The nulls make its scan last longer than it takes to log progress.
-            long[] fields = new long[3 * WIDTH];
+            rig.switchTo(11);
             for (int i = 0; i < WIDTH; i++) {
                 long far = Refs.of(Rig.OTHER_SHARD, i, 1);
                 remote.add(far);
@@ -56,7 +60,13 @@ class MarkOutlivesLeaderTest {
 
         /** A program may have read its fields first, and stored them where the mark does not look. */
         void emptyWideObject() {
-            rig.results(new Writer().code(Op.SET_IMAGE).i64(wide).i64(ObjectLayout.header(0, 0, 0, 0)));
+            rewriteWideObject(new long[0]);
+        }
+
+        void rewriteWideObject(long[] refs) {
+            Writer request = new Writer().code(Op.SET_IMAGE).i64(wide).i64(ObjectLayout.header(0, refs.length, 0, 0));
+            for (long ref : refs) request.i64(ref);
+            rig.results(request);
         }
 
         void slice() {
@@ -121,6 +131,38 @@ class MarkOutlivesLeaderTest {
                 scene.finishMark();
                 scene.finishSweep();
             }
+        }
+    }
+
+    /** G16. Half of its fields stay, but only until the next write, of which the barrier hears nothing. */
+    @Test
+    void aWideObjectThatTheBarrierHasFinishedLosesNothing() {
+        for (int slices = 0; slices < 30; slices += 3) {
+            try (Scene scene = new Scene()) {
+                scene.rewriteWideObject(Arrays.copyOf(scene.fields, 3 * WIDTH / 2));
+                scene.emptyWideObject();
+                for (int i = 0; i < slices; i++) scene.slice();
+                if (slices % 2 == 0) scene.failOver();
+                scene.finishMark();
+                scene.finishSweep();
+            }
+        }
+    }
+
+    /** G8. Were it marked from there, a mark for it would seem to need no log. */
+    @Test
+    void andWhatIsStoredInItLaterIsNotMarkedFromIt() {
+        for (int slices = 0; slices < 30; slices++) try (Scene scene = new Scene()) {
+            // The clock stands still, so no progress is logged.
+            for (int i = 0; i < slices; i++) scene.rig.leader.slice();
+            scene.rewriteWideObject(new long[] {scene.stray});
+            scene.rig.collects = true;
+            while (!scene.rig.poll().passive()) scene.acknowledged.addAll(scene.rig.acknowledgeMarks());
+            Writer marks = new Writer().u16(Rig.OTHER_SHARD).i64(1).i64(1).u8(0);
+            scene.rig.fromOtherShard(MessageType.SHARD_MARK, marks.longs(new long[] {scene.keep(scene.stray)}));
+            scene.failOver();
+            scene.finishMark();
+            scene.finishSweep();
         }
     }
 

@@ -12,15 +12,15 @@ import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
 /**
- * G9: keeps the remote SATB queue short, however long a cycle lasts. When it is filling, a leader sends all of it as one
- * batch, and once that is acknowledged has the log drop it.
+ * G9: keeps the remote SATB queue short, however long a cycle lasts. When it is filling, a leader sends all of it in
+ * batches, and as each is acknowledged has the log drop it.
  *
  * <p>G11: it also has the log sort the unsorted cuts, a slice at a time.
  *
  * <p>It has an outbox of its own, which G5 does not look at: under load it may never be empty.
  */
 final class SatbDrainer {
-    /** A batch begins at this fraction of the bound. The rest is for what comes while it is under way. */
+    /** Sending begins at this fraction of the bound. The rest is for what comes meanwhile. */
     private static final int BATCHES_IN_BOUND = 16;
 
     private static final int SLICE_REFS = 2048;
@@ -39,6 +39,9 @@ final class SatbDrainer {
 
     /** Null until the remote SATB queue first fills in a cycle. */
     private @Nullable MarkOutbox outbox;
+
+    /** The queue's end when it was last filling. Batches go on up to here. */
+    private long goal;
 
     // Positions in the queue: the batch's end, how much of it is in the outbox, and what the log is to drop.
     private long end;
@@ -61,6 +64,7 @@ final class SatbDrainer {
 
     void end() {
         outbox = null;
+        goal = 0;
         taken = 0;
     }
 
@@ -85,7 +89,9 @@ final class SatbDrainer {
     }
 
     private boolean drainRemote(long nowNs, Alarm alarm) {
-        if ((outbox == null || state.remoteSatb().start() >= end) && isFilling()) beginBatch(nowNs);
+        if (isFilling()) goal = state.remoteSatb().end();
+        long start = state.remoteSatb().start();
+        if ((outbox == null || start >= end) && start < goal) beginBatch(nowNs);
         MarkOutbox marks = outbox;
         if (marks == null || state.remoteSatb().start() >= end || proposed == end) return false;
         boolean queues = queued < end && !marks.isFull();
@@ -111,7 +117,9 @@ final class SatbDrainer {
         queued = state.remoteSatb().start();
         proposed = queued;
         movedAtNs = nowNs;
-        end = state.remoteSatb().end();
+        // A writer that waits for room gets it as each batch ends.
+        int most = Math.max(SLICE_REFS, 2 * (context.settings().maxRemoteSatb() / BATCHES_IN_BOUND));
+        end = Math.min(goal, queued + most);
     }
 
     private boolean proposeTrim() {

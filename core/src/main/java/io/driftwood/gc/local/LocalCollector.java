@@ -268,6 +268,11 @@ public final class LocalCollector implements Tracer.Policy {
     }
 
     @Override
+    public boolean skips(int slot) {
+        return false;
+    }
+
+    @Override
     public void remote(long[] refs, int count) {}
 
     private boolean proposeFrees(int budget, long nowNs) {
