@@ -25,8 +25,11 @@ public final class CycleState {
     /** With the outbox's, as many as eight of the widest objects have. */
     private static final int MAX_PREPARED_ROOM = 2 << 20;
 
-    /** The version of the protocol that brought G16. */
+    /** The version of the protocol that brought G16, and with it shorter comparisons. */
     private static final int SPARES_FINISHED_SINCE = 11;
+
+    /** The interpreter takes about a millisecond for so many steps, and a node may not have compiled them yet. */
+    private static final int MAX_COMPARISONS = 1024;
 
     private final Heap heap;
     private final HeldObjects held;
@@ -251,7 +254,12 @@ public final class CycleState {
 
     /** G11: the most steps that are spent on comparing two images, before all the rest of the old one counts as cut. */
     int maxComparisons() {
-        return maxRemoteSatb / 256;
+        return Math.min(maxRemoteSatb / 256, sparesFinished ? MAX_COMPARISONS : Integer.MAX_VALUE);
+    }
+
+    /** G11: the same for the fields of the new image that are indexed. */
+    int maxSamples() {
+        return sparesFinished ? 2 * MAX_COMPARISONS : Integer.MAX_VALUE;
     }
 
     public void barrierOn(GcCommand.BarrierOn start) {

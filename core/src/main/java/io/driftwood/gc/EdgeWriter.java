@@ -83,8 +83,9 @@ public final class EdgeWriter {
     public void forEachNewRef(long object, byte[] image, int at, LongConsumer each) {
         int count = ObjectLayout.refs(Bytes.i64(image, at));
         int slot = Refs.slot(object);
-        KeptRefs kept =
-                heap.contains(object) ? new KeptRefs(field -> heap.getRef(slot, field), refCount(slot), count) : null;
+        KeptRefs kept = heap.contains(object)
+                ? new KeptRefs(field -> heap.getRef(slot, field), refCount(slot), count, Integer.MAX_VALUE)
+                : null;
         for (int field = count - 1; field >= 0; field--) {
             long ref = refIn(image, at, field);
             if (ref != Refs.NULL && (kept == null || !kept.has(field, ref))) each.accept(ref);
@@ -119,7 +120,8 @@ public final class EdgeWriter {
     /** Passes over each run of references that stay at one step. G11: when the steps run out, the rest are cut unread. */
     private void cutWide(int slot, byte[] image, int at) {
         int had = refCount(slot);
-        KeptRefs kept = new KeptRefs(field -> refIn(image, at, field), ObjectLayout.refs(Bytes.i64(image, at)), had);
+        int has = ObjectLayout.refs(Bytes.i64(image, at));
+        KeptRefs kept = new KeptRefs(field -> refIn(image, at, field), has, had, barrier.maxSamples());
         int steps = barrier.maxComparisons();
         int keptCount = 0;
         int keptEnd = 0;

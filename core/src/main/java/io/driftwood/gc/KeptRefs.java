@@ -11,10 +11,11 @@ import java.util.function.IntToLongFunction;
  * <p>What it misses goes into replicated state. To change that is to change the disk's format.
  */
 final class KeptRefs {
-    private static final int FIELDS_PER_SAMPLE = 16;
+    private static final int MIN_FIELDS_PER_SAMPLE = 16;
 
     private final IntToLongFunction fields;
     private final int count;
+    private final int fieldsPerSample;
 
     /** How far the latest one that was found had moved. */
     private int shift;
@@ -23,9 +24,10 @@ final class KeptRefs {
     private int[] samples = {};
 
     /** @param fields those of the new image, of which there are so many, where the old one had so many */
-    KeptRefs(IntToLongFunction fields, int count, int had) {
+    KeptRefs(IntToLongFunction fields, int count, int had, int maxSamples) {
         this.fields = fields;
         this.count = count;
+        this.fieldsPerSample = Math.max(MIN_FIELDS_PER_SAMPLE, count / maxSamples);
         this.shift = count - had;
     }
 
@@ -48,9 +50,8 @@ final class KeptRefs {
     }
 
     private void takeSamples() {
-        samples = new int[4 * Integer.highestOneBit(count / FIELDS_PER_SAMPLE + 1)];
-        for (int field = 0; field < count; field += FIELDS_PER_SAMPLE)
-            samples[place(fields.applyAsLong(field))] = field;
+        samples = new int[4 * Integer.highestOneBit(count / fieldsPerSample + 1)];
+        for (int field = 0; field < count; field += fieldsPerSample) samples[place(fields.applyAsLong(field))] = field;
     }
 
     private int place(long ref) {

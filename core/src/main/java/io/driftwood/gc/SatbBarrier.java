@@ -103,6 +103,10 @@ public final class SatbBarrier {
         return state.maxComparisons();
     }
 
+    int maxSamples() {
+        return state.maxSamples();
+    }
+
     public void onUnpin(long ref) {
         onDelete(PIN, ref);
     }

@@ -117,7 +117,8 @@ class FloodedSatbQueueTest {
     void aBurstThatTheQueueHasRoomForDoesNotWait() {
         Client writer = new Client();
         rig.barrierOn(1);
-        for (int writes = 0; writes < WRITES_WITH_ROOM; writes++) assertTrue(writer.replaceAll(), "held back after " + writes);
+        for (int writes = 0; writes < WRITES_WITH_ROOM; writes++)
+            assertTrue(writer.replaceAll(), "held back after " + writes);
     }
 
     @Test

@@ -27,6 +27,10 @@ class LargeObjectWritesTest {
 
     private final Rig rig = new Rig(1 << 30);
 
+    LargeObjectWritesTest() {
+        rig.switchTo(11);
+    }
+
     @AfterEach
     void close() {
         rig.close();

@@ -152,18 +152,19 @@ class MarkOutlivesLeaderTest {
     /** G8. Were it marked from there, a mark for it would seem to need no log. */
     @Test
     void andWhatIsStoredInItLaterIsNotMarkedFromIt() {
-        for (int slices = 0; slices < 30; slices++) try (Scene scene = new Scene()) {
-            // The clock stands still, so no progress is logged.
-            for (int i = 0; i < slices; i++) scene.rig.leader.slice();
-            scene.rewriteWideObject(new long[] {scene.stray});
-            scene.rig.collects = true;
-            while (!scene.rig.poll().passive()) scene.acknowledged.addAll(scene.rig.acknowledgeMarks());
-            Writer marks = new Writer().u16(Rig.OTHER_SHARD).i64(1).i64(1).u8(0);
-            scene.rig.fromOtherShard(MessageType.SHARD_MARK, marks.longs(new long[] {scene.keep(scene.stray)}));
-            scene.failOver();
-            scene.finishMark();
-            scene.finishSweep();
-        }
+        for (int slices = 0; slices < 30; slices++)
+            try (Scene scene = new Scene()) {
+                // The clock stands still, so no progress is logged.
+                for (int i = 0; i < slices; i++) scene.rig.leader.slice();
+                scene.rewriteWideObject(new long[] {scene.stray});
+                scene.rig.collects = true;
+                while (!scene.rig.poll().passive()) scene.acknowledged.addAll(scene.rig.acknowledgeMarks());
+                Writer marks = new Writer().u16(Rig.OTHER_SHARD).i64(1).i64(1).u8(0);
+                scene.rig.fromOtherShard(MessageType.SHARD_MARK, marks.longs(new long[] {scene.keep(scene.stray)}));
+                scene.failOver();
+                scene.finishMark();
+                scene.finishSweep();
+            }
     }
 
     @Test

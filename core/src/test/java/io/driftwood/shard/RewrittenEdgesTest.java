@@ -23,6 +23,7 @@ class RewrittenEdgesTest {
     void whateverAnObjectStillPointsToOutlivesAMarkDuringWhichItIsRewritten() {
         for (int seed = 1; seed <= 60; seed++) {
             try (Rig rig = new Rig(1 << 30)) {
+                if (seed % 2 == 0) rig.switchTo(11);
                 run(rig, new Random(seed), "seed " + seed);
             }
         }

@@ -133,6 +133,7 @@ public final class GcCoordinator {
     private void observeAbsences() {
         int[] open = directory.openShards();
         patience.observe(tracker.absences(open), pacer.hasRoomToWait(tracker.latest(open), loop.nanoTime()));
+        pacer.expectWaitsOf(patience.patienceNs());
     }
 
     /** Q8. One that the boundary lacks stays out, or to wait for it would make all that is young old. */
@@ -214,9 +215,8 @@ public final class GcCoordinator {
 
     private void begin() {
         ExpiredPrograms programs = directory.programs();
-        int[] absentShards = IntStream.of(directory.openShards())
-                .filter(this::isLeftOut)
-                .toArray();
+        int[] absentShards =
+                IntStream.of(directory.openShards()).filter(this::isLeftOut).toArray();
         int[] absentPrograms =
                 IntStream.of(programs.live()).filter(this::isProgramAbsent).toArray();
         // Q4: the outage boundary lasts only while the same parties are absent. One that has expired no longer counts.

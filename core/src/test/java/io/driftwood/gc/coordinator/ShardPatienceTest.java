@@ -1,0 +1,67 @@
+package io.driftwood.gc.coordinator;
+
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Q8. */
+class ShardPatienceTest {
+    private static final long SECOND = 1_000_000_000;
+
+    private final ShardPatience patience = new ShardPatience(2 * SECOND);
+
+    @Test
+    void theFirstOutageIsNotWaitedFor() {
+        assertFalse(waitsAfter(3, true));
+    }
+
+    @Test
+    void theNextIsForTwiceAsLongAsThatLasted() {
+        outageOf(10);
+        assertTrue(waitsAfter(19, true));
+        assertFalse(waitsAfter(21, true));
+    }
+
+    @Test
+    void butNeverForMoreThanTwoMinutes() {
+        outageOf(3600);
+        assertTrue(waitsAfter(119, true));
+        assertFalse(waitsAfter(121, true));
+    }
+
+    @Test
+    void outagesAreForgottenOnceAFullCycleHasMetNone() {
+        outageOf(10);
+        patience.fullCycleEnded();
+        assertTrue(waitsAfter(3, true));
+        patience.fullCycleEnded();
+        assertFalse(waitsAfter(4, true));
+    }
+
+    @Test
+    void aWaitEndsWhenRoomDoesAndDoesNotBeginAgain() {
+        outageOf(10);
+        assertFalse(waitsAfter(3, false));
+        assertFalse(waitsAfter(4, true));
+    }
+
+    @Test
+    void ifThatShardSoonComesBackOnlyAFullCycleCanMakeRoom() {
+        outageOf(10);
+        assertFalse(waitsAfter(3, false));
+        patience.observe(Map.of(), false);
+        assertTrue(waitsAfter(3, false));
+    }
+
+    private void outageOf(int seconds) {
+        var _ = waitsAfter(seconds, true);
+        patience.observe(Map.of(), true);
+    }
+
+    private boolean waitsAfter(int seconds, boolean hasRoom) {
+        patience.observe(Map.of(1, seconds * SECOND), hasRoom);
+        return patience.waitsFor(1);
+    }
+}
