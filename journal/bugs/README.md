@@ -610,7 +610,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [upgraded-node-outgrows-container](upgraded-node-outgrows-container.md) | under protocol 9 an ordinary node's Java heap could outgrow its plan | fixed |
 | [waiting-commits-outgrow-heap](waiting-commits-outgrow-heap.md) | commits that create or send filled the Java heap while they waited | fixed |
 | [wide-prepare-stops-local-collection](wide-prepare-stops-local-collection.md) | wide prepared images stopped a shard's local collection | fixed |
-| [wide-writes-wait](wide-writes-wait.md) | writes that cut very many references wait for the collector | **open** |
+| [wide-writes-wait](wide-writes-wait.md) | writes that cut very many references wait for the collector | fixed |
 | [widened-float-in-nested-key](widened-float-in-nested-key.md) | a program that widens a float inside an index's key cannot declare that index | fixed |
 | [widened-float-splits-index](widened-float-splits-index.md) | one lambda gave two programs different keys once a float had been widened | fixed |
 | [widened-index-stops-writes](widened-index-stops-writes.md) | a program that had widened an indexed number could not write | fixed |

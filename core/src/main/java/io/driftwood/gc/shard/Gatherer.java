@@ -22,7 +22,7 @@ import io.driftwood.wire.message.GatherMessage;
  * </ol>
  */
 public final class Gatherer {
-    /** Of the queue's bound. Past a quarter some writes are held back (G9), and a full queue loses the cycle (G7). */
+    /** Of the queue's bound. What they take is no room for wide writes (G9), and a full queue loses the cycle (G7). */
     private static final double MAX_FULLNESS = 0.125;
 
     private final CycleState state;
