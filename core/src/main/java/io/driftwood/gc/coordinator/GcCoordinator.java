@@ -91,9 +91,9 @@ public final class GcCoordinator {
         fences.tick(open);
         observeAbsences();
         // Marks and frees are logged too, so a stage that drags on may be waiting for a log that is stuck.
-        int[] suspects =
-                cycle != null && loop.nanoTime() - cycle.stageSinceNs > settings.absentNs() ? cycle.shards : new int[0];
-        tracker.probeLogs(open, suspects);
+        // Q8: nor would it otherwise be noticed that those which the cycle lacks are back.
+        boolean drags = cycle != null && loop.nanoTime() - cycle.stageSinceNs > settings.absentNs();
+        tracker.probeLogs(open, drags ? open : new int[0]);
         if (cycle == null) {
             tracker.tick(open, periodNs);
             rest();
@@ -126,14 +126,17 @@ public final class GcCoordinator {
         // Q5: a partial cycle that waited too would put the full one off for a lease, and no successor would know of
         // the wait (Q6).
         boolean mayWait = waitsForSilentPrograms && running.boundary.isNone();
-        return IntStream.of(running.shards).anyMatch(this::isLeftOut)
+        // Q8: a partial cycle is not worth a wait once its outage is over. It would only put off the full one.
+        boolean isOutdated = !IntStream.of(running.boundary.absentShards()).allMatch(tracker::isShardAbsent);
+        return IntStream.of(running.shards).anyMatch(isOutdated ? tracker::isShardAbsent : this::isLeftOut)
                 || (!mayWait && IntStream.of(running.waitingForPrograms()).anyMatch(tracker::isProgramSilent));
     }
 
     private void observeAbsences() {
         int[] open = directory.openShards();
-        patience.observe(tracker.absences(open), pacer.hasRoomToWait(tracker.latest(open), loop.nanoTime()));
-        pacer.expectWaitsOf(patience.patienceNs());
+        long nowNs = loop.nanoTime();
+        patience.observe(tracker.absences(open), pacer.hasRoomToWait(tracker.latest(open), nowNs), nowNs);
+        pacer.expectWaitsOf(patience.expectedWaitNs());
     }
 
     /** Q8. One that the boundary lacks stays out, or to wait for it would make all that is young old. */
@@ -287,7 +290,7 @@ public final class GcCoordinator {
         lastWaitNs = waitsForSilentPrograms ? cycle.reportsNs : 0;
         if (boundary.isNone()) {
             waitsForSilentPrograms = false;
-            patience.fullCycleEnded();
+            patience.fullCycleEnded(idleSinceNs);
         }
         cycle = null;
         observeAbsences();

@@ -15,15 +15,21 @@ final class ShardPatience {
     /** In times the silence that makes a shard absent, which is two minutes by default. */
     private static final int MAX_ABSENCES = 60;
 
+    /** Outages are forgotten when a full cycle ends, if none has ended for so many times the patience. */
+    private static final int CALM_PATIENCES = 4;
+
     private final long maxNs;
 
     /** The shards that are absent, and for how long each had been silent when last seen. */
     private Map<Integer, Long> absent = Map.of();
 
-    /** The longest outage that has ended since the last full cycle did, and the same for the period before. */
+    /** Of the outages that have ended and are not forgotten: the longest, and when the last did. */
     private long longestNs;
 
-    private long earlierLongestNs;
+    private long lastEndedNs;
+
+    /** Whether another has begun since the first of those ended. */
+    private boolean hasRecurred;
 
     /** The shards that were not waited for because room was short. */
     private final Set<Integer> denied = new TreeSet<>();
@@ -39,11 +45,13 @@ final class ShardPatience {
      * @param silences of the shards that are absent now
      * @param hasRoom whether partial cycles could still keep the heap within its bounds, if they began a little later
      */
-    void observe(Map<Integer, Long> silences, boolean hasRoom) {
+    void observe(Map<Integer, Long> silences, boolean hasRoom, long nowNs) {
+        hasRecurred |= longestNs > 0 && !absent.keySet().containsAll(silences.keySet());
         absent.forEach((shard, silenceNs) -> {
             if (silences.containsKey(shard)) return;
             wasDeniedInVain |= denied.remove(shard) && silenceNs <= patienceNs();
             longestNs = Math.max(longestNs, silenceNs);
+            lastEndedNs = nowNs;
         });
         absent = silences;
         if (!hasRoom && !wasDeniedInVain) denied.addAll(silences.keySet());
@@ -53,13 +61,19 @@ final class ShardPatience {
         return absent.getOrDefault(shard, 0L) < patienceNs() && !denied.contains(shard);
     }
 
-    long patienceNs() {
-        return Math.min(maxNs, 2 * Math.max(longestNs, earlierLongestNs));
+    private long patienceNs() {
+        return Math.min(maxNs, 2 * longestNs);
     }
 
-    void fullCycleEnded() {
-        earlierLongestNs = longestNs;
-        longestNs = 0;
+    /** For how long the next cycle is likely to wait at a time. One outage alone is no reason to expect another. */
+    long expectedWaitNs() {
+        return hasRecurred ? patienceNs() : 0;
+    }
+
+    void fullCycleEnded(long nowNs) {
         wasDeniedInVain = false;
+        if (nowNs - lastEndedNs < CALM_PATIENCES * patienceNs()) return;
+        longestNs = 0;
+        hasRecurred = false;
     }
 }

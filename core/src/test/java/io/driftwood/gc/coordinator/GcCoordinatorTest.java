@@ -3,6 +3,7 @@ package io.driftwood.gc.coordinator;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.gc.CollectorSettings;
 import io.driftwood.gc.ExpiredPrograms;
@@ -36,6 +37,8 @@ class GcCoordinatorTest implements DirectoryView {
     private Phase phase = Phase.SWEPT;
     private long cycleToGiveUp;
     private int justHeard;
+    private boolean isShardSilent;
+    private boolean fallsSilentInMark;
 
     GcCoordinatorTest() {
         int[] nodes = {1};
@@ -113,6 +116,38 @@ class GcCoordinatorTest implements DirectoryView {
         assertFalse(completedInFull.contains(waiting));
     }
 
+    @Test
+    void afterOneOutageAMarkWaitsOutTheNext() {
+        long waiting = fallSilentInAMarkAfterAnOutageOf(10);
+        run(14);
+        assertEquals("MARK", coordinator.status().phase(), "Q8: silence is no answer");
+        isShardSilent = false;
+        run(1);
+        assertTrue(completedInFull.contains(waiting));
+    }
+
+    @Test
+    void butNotOneThatIsFarLonger() {
+        long waiting = fallSilentInAMarkAfterAnOutageOf(10);
+        run(30);
+        assertEquals("IDLE", coordinator.status().phase());
+        isShardSilent = false;
+        run(5);
+        assertFalse(completedInFull.contains(waiting));
+    }
+
+    private long fallSilentInAMarkAfterAnOutageOf(int seconds) {
+        programs = ExpiredPrograms.NONE;
+        run(5);
+        isShardSilent = true;
+        run(seconds);
+        isShardSilent = false;
+        run(1);
+        fallsSilentInMark = true;
+        while (!isShardSilent) run(1);
+        return cycle;
+    }
+
     private long stopWhileWaiting() {
         run(10);
         coordinator.waitForSilentPrograms(true);
@@ -127,6 +162,11 @@ class GcCoordinatorTest implements DirectoryView {
     }
 
     private void obey(GcCommand command, Consumer<ShardGcStatus> reply) {
+        if (isShardSilent) return;
+        if (fallsSilentInMark && command instanceof GcCommand.Trace) {
+            fallsSilentInMark = false;
+            isShardSilent = true;
+        }
         if (command instanceof GcCommand.BarrierOn start)
             boundaries.add(start.boundary().id());
         if (command instanceof GcCommand.Trace)

@@ -1,5 +1,6 @@
 package io.driftwood.gc.coordinator;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -32,12 +33,20 @@ class ShardPatienceTest {
     }
 
     @Test
-    void outagesAreForgottenOnceAFullCycleHasMetNone() {
+    void outagesAreForgottenAfterACalm() {
         outageOf(10);
-        patience.fullCycleEnded();
+        patience.fullCycleEnded(79 * SECOND);
         assertTrue(waitsAfter(3, true));
-        patience.fullCycleEnded();
+        patience.fullCycleEnded(81 * SECOND);
         assertFalse(waitsAfter(4, true));
+    }
+
+    @Test
+    void waitsAreExpectedOnlyFromTheSecondOutageOn() {
+        outageOf(10);
+        assertEquals(0, patience.expectedWaitNs());
+        outageOf(5);
+        assertEquals(20 * SECOND, patience.expectedWaitNs());
     }
 
     @Test
@@ -51,17 +60,17 @@ class ShardPatienceTest {
     void ifThatShardSoonComesBackOnlyAFullCycleCanMakeRoom() {
         outageOf(10);
         assertFalse(waitsAfter(3, false));
-        patience.observe(Map.of(), false);
+        patience.observe(Map.of(), false, 0);
         assertTrue(waitsAfter(3, false));
     }
 
     private void outageOf(int seconds) {
         var _ = waitsAfter(seconds, true);
-        patience.observe(Map.of(), true);
+        patience.observe(Map.of(), true, 0);
     }
 
     private boolean waitsAfter(int seconds, boolean hasRoom) {
-        patience.observe(Map.of(1, seconds * SECOND), hasRoom);
+        patience.observe(Map.of(1, seconds * SECOND), hasRoom, 0);
         return patience.waitsFor(1);
     }
 }
