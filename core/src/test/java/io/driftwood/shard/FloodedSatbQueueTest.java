@@ -34,6 +34,10 @@ class FloodedSatbQueueTest {
     private int programs = 1;
     private int images;
 
+    FloodedSatbQueueTest() {
+        rig.switchTo(11);
+    }
+
     @AfterEach
     void close() {
         rig.close();
@@ -123,7 +127,6 @@ class FloodedSatbQueueTest {
 
     @Test
     void onceTracingHasBegunAnObjectMayBeRewrittenForEver() {
-        rig.switchTo(11);
         Client writer = new Client();
         rig.setRoot(writer.object);
         rig.barrierOn(1);
