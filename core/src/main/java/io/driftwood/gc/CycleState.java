@@ -25,16 +25,15 @@ public final class CycleState {
     /** With the outbox's, as many as eight of the widest objects have. */
     private static final int MAX_PREPARED_ROOM = 2 << 20;
 
-    /** The version of the protocol that brought G16, and with it shorter comparisons. */
-    private static final int SPARES_FINISHED_SINCE = 11;
-
     /** The interpreter takes about a millisecond for so many steps, and a node may not have compiled them yet. */
     private static final int MAX_COMPARISONS = 1024;
 
     private final Heap heap;
     private final HeldObjects held;
     private int maxRemoteSatb;
-    private boolean sparesFinished;
+
+    /** That version brought G16, G18 and shorter comparisons. */
+    private boolean hasProtocol11;
 
     private long cycle;
     private Phase phase = Phase.SWEPT;
@@ -60,6 +59,9 @@ public final class CycleState {
      * drain them, so an outbox that outweighed the bound would have every cycle given up.
      */
     private int transitRoom;
+
+    /** G18: how many batches of marks have been logged in this cycle, since the version that counts them. It may wrap. */
+    private int arrivals;
 
     /** Since BARRIER_ON. The sweep spares these. */
     private final Bitmap allocatedInCycle = new Bitmap();
@@ -91,17 +93,26 @@ public final class CycleState {
 
     /** U3: only the log may say so. */
     public void switchTo(int protocol) {
-        sparesFinished = protocol >= SPARES_FINISHED_SINCE;
+        hasProtocol11 = protocol >= 11;
     }
 
     /** G16: whether the barrier passes over the edges that this object loses. No leader may scan it then (G8). */
     public boolean isSpared(int slot) {
-        return sparesFinished && finished.get(slot);
+        return hasProtocol11 && finished.get(slot);
+    }
+
+    public void countArrival() {
+        if (hasProtocol11) arrivals++;
+    }
+
+    /** G18: changes with each batch of marks that is logged. It is 0 if they are not counted. */
+    public int arrivalStamp() {
+        return hasProtocol11 ? arrivals + 1 : 0;
     }
 
     /** G16. Before TRACE every edge that ever exists counts, so no one image would do. */
     boolean canFinishByBarrier() {
-        return sparesFinished && phase == Phase.TRACING;
+        return hasProtocol11 && phase == Phase.TRACING;
     }
 
     /** The shard writes it apart from the rest, since it came with a later version. */
@@ -254,12 +265,12 @@ public final class CycleState {
 
     /** G11: the most steps that are spent on comparing two images, before all the rest of the old one counts as cut. */
     int maxComparisons() {
-        return Math.min(maxRemoteSatb / 256, sparesFinished ? MAX_COMPARISONS : Integer.MAX_VALUE);
+        return Math.min(maxRemoteSatb / 256, hasProtocol11 ? MAX_COMPARISONS : Integer.MAX_VALUE);
     }
 
     /** G11: the same for the fields of the new image that are indexed. */
     int maxSamples() {
-        return sparesFinished ? 2 * MAX_COMPARISONS : Integer.MAX_VALUE;
+        return hasProtocol11 ? 2 * MAX_COMPARISONS : Integer.MAX_VALUE;
     }
 
     public void barrierOn(GcCommand.BarrierOn start) {
@@ -293,6 +304,7 @@ public final class CycleState {
         remoteSatb.restartAt(0);
         unsortedCuts.restartAt(0);
         transitRoom = 0;
+        arrivals = 0;
     }
 
     /**
@@ -324,6 +336,7 @@ public final class CycleState {
     public void write(ChunkedBuffer out) {
         out.next().i64(cycle).code(phase).u8(partial ? 2 : opening ? 1 : 0).longs(present.toLongArray());
         out.next().i32(transitRoom);
+        if (hasProtocol11) out.next().i32(arrivals);
         for (LongQueue queue : List.of(remoteSatb, unsortedCuts)) {
             out.next().i64(queue.start()).i32((int) queue.size());
             // It is only ever added to at its end, so these stay as they are.
@@ -346,6 +359,7 @@ public final class CycleState {
         partial = kind == 2;
         present = BitSet.valueOf(in.longs());
         transitRoom = in.i32();
+        arrivals = hasProtocol11 ? in.i32() : 0;
         for (LongQueue queue : List.of(remoteSatb, unsortedCuts)) {
             queue.restartAt(in.i64());
             for (int left = in.count(8); left > 0; left--) queue.add(in.i64());

@@ -6,7 +6,7 @@ import io.driftwood.wire.Writer;
 /**
  * How a shard stands, from a leader that a majority has confirmed since the question came (G5).
  *
- * @param activityCount changes whenever this leader does marking work
+ * @param activityCount has two halves: see {@link #slices} and {@link #arrivalStamp}
  * @param passive nothing is grey, and every mark sent or queued up to the latest activity is acknowledged
  * @param boundary the one that the shard still keeps, or 0 (Q4)
  * @param limitBytes see {@link GcLog#limitBytes}
@@ -25,6 +25,20 @@ public record ShardGcStatus(
         long allocated,
         long limitBytes,
         int highestProgram) {
+    public static long activity(long slices, int arrivalStamp) {
+        return ((long) arrivalStamp << Integer.SIZE) | Integer.toUnsignedLong((int) slices);
+    }
+
+    /** G5: changes whenever this leader does marking work. */
+    public int slices() {
+        return (int) activityCount;
+    }
+
+    /** G18: changes whenever any leader logs a batch of marks. It is 0 before protocol 11. */
+    public int arrivalStamp() {
+        return (int) (activityCount >>> Integer.SIZE);
+    }
+
     public void write(Writer out) {
         out.u16(shard)
                 .i64(term)

@@ -4,6 +4,7 @@ import static io.driftwood.wire.Invariants.check;
 
 import io.driftwood.gc.ShardGcStatus;
 import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * G5: tells when a mark is over, by two waves of polls, after Mattern ("Algorithms for distributed termination
@@ -15,6 +16,10 @@ import java.util.Map;
  *
  * <p>Mattern's four counters count messages, which here may be lost or repeated. Instead a sender stays active until its
  * marks are acknowledged, and counts its own activity. Each leader counts for itself, hence the terms.
+ *
+ * <p>G18. Where leaders keep changing, no two waves would find the same ones. But the second wave need only show that each
+ * shard, when it was passive, already had every mark that was acknowledged in the first. A log that has taken no batch of marks
+ * since shows that too, whatever its new leader is doing.
  */
 final class TerminationDetector {
     enum Result {
@@ -33,8 +38,14 @@ final class TerminationDetector {
         boolean allPassive = wave.values().stream().allMatch(ShardGcStatus::passive);
         boolean unchanged = wave.values().stream().allMatch(this::isUnchanged);
         lastWave = wave;
-        if (allPassive && unchanged) return Result.TERMINATED;
+        if (unchanged) return Result.TERMINATED;
         return allPassive ? Result.PASSIVE : Result.ACTIVE;
+    }
+
+    /** Takes later answers of some shards in place of those in the last wave. The next must begin after these have come. */
+    void amend(Map<Integer, ShardGcStatus> answers) {
+        lastWave = new TreeMap<>(lastWave);
+        lastWave.putAll(answers);
     }
 
     /** Whether no shard has marked anything since the last wave. Then the mark only waits, as for a lost frame or a leader. */
@@ -44,12 +55,14 @@ final class TerminationDetector {
 
     private boolean isUnchanged(ShardGcStatus now) {
         ShardGcStatus before = lastWave.get(now.shard());
-        return before != null && before.passive() && hasDoneNothing(now);
+        if (before == null || !before.passive()) return false;
+        if (before.term() != now.term()) return now.arrivalStamp() != 0 && before.arrivalStamp() == now.arrivalStamp();
+        return now.passive() && hasDoneNothing(now);
     }
 
     private boolean hasDoneNothing(ShardGcStatus now) {
         ShardGcStatus before = lastWave.get(now.shard());
-        return before != null && before.term() == now.term() && before.activityCount() == now.activityCount();
+        return before != null && before.term() == now.term() && before.slices() == now.slices();
     }
 
     int[] activeShards() {

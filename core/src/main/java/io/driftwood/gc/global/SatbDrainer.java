@@ -94,13 +94,14 @@ final class SatbDrainer {
         if ((outbox == null || start >= end) && start < goal) beginBatch(nowNs);
         MarkOutbox marks = outbox;
         if (marks == null || state.remoteSatb().start() >= end || proposed == end) return false;
+        queued = Math.max(queued, start);
         boolean queues = queued < end && !marks.isFull();
         for (long stop = Math.min(end, queued + SLICE_REFS); queues && queued < stop; queued++) {
             long ref = state.remoteSatb().get(queued);
             if (filter.passes(ref)) marks.add(ref, 0);
         }
         // Not before: a mark that is only on its way dies with this leader, and the next one must find it queued.
-        if (queued == end && marks.isEmpty()) return proposeTrim();
+        if (queued == end && marks.isEmpty()) return endBatch();
         alarm.ringWithin(marks.send(queued == end || marks.isFull(), nowNs), nowNs);
         return queues;
     }
@@ -122,12 +123,17 @@ final class SatbDrainer {
         end = Math.min(goal, queued + most);
     }
 
-    private boolean proposeTrim() {
+    private boolean endBatch() {
+        if (proposeTrim(end)) proposed = end;
+        return proposed == end;
+    }
+
+    /** All before this position must have been acknowledged. */
+    boolean proposeTrim(long position) {
         Writer record = GcLogRecord.SATB_TRIM.begin(log, 16);
         if (record == null) return false;
-        record.i64(state.cycle()).i64(end);
+        record.i64(state.cycle()).i64(position);
         log.endRecord();
-        proposed = end;
         return true;
     }
 
