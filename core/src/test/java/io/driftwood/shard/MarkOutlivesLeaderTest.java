@@ -2,6 +2,7 @@ package io.driftwood.shard;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.gc.CollectorSettings;
@@ -67,6 +68,11 @@ class MarkOutlivesLeaderTest {
             Writer request = new Writer().code(Op.SET_IMAGE).i64(wide).i64(ObjectLayout.header(0, refs.length, 0, 0));
             for (long ref : refs) request.i64(ref);
             rig.results(request);
+        }
+
+        void receiveMark(long ref) {
+            Writer marks = new Writer().u16(Rig.OTHER_SHARD).i64(1).i64(1).u8(0);
+            rig.fromOtherShard(MessageType.SHARD_MARK, marks.longs(new long[] {ref}));
         }
 
         void slice() {
@@ -159,8 +165,7 @@ class MarkOutlivesLeaderTest {
                 scene.rewriteWideObject(new long[] {scene.stray});
                 scene.rig.collects = true;
                 while (!scene.rig.poll().passive()) scene.acknowledged.addAll(scene.rig.acknowledgeMarks());
-                Writer marks = new Writer().u16(Rig.OTHER_SHARD).i64(1).i64(1).u8(0);
-                scene.rig.fromOtherShard(MessageType.SHARD_MARK, marks.longs(new long[] {scene.keep(scene.stray)}));
+                scene.receiveMark(scene.keep(scene.stray));
                 scene.failOver();
                 scene.finishMark();
                 scene.finishSweep();
@@ -179,6 +184,40 @@ class MarkOutlivesLeaderTest {
             scene.emptyWideObject();
             for (int i = 0; i < 100; i++) scene.rig.leader.slice();
             scene.finishSweep();
+        }
+    }
+
+    @Test
+    void everyLeaderCanTellWhetherMarksHaveArrived() {
+        try (Scene scene = new Scene()) {
+            scene.finishMark();
+            int stamp = scene.rig.poll().arrivalStamp();
+            scene.failOver();
+            assertEquals(stamp, scene.rig.poll().arrivalStamp());
+            scene.receiveMark(scene.wide);
+            int next = scene.rig.poll().arrivalStamp();
+            assertNotEquals(stamp, next, "G18: even one for an object that is marked");
+            scene.rig.restartFollower();
+            scene.failOver();
+            assertEquals(next, scene.rig.poll().arrivalStamp());
+        }
+    }
+
+    @Test
+    void aCutIsTrimmedOnceItIsAcknowledgedAndNoSooner() {
+        try (Scene scene = new Scene()) {
+            scene.rig.barrierOn(2);
+            scene.rig.setRef(scene.wide, 1, Refs.of(Rig.OTHER_SHARD, WIDTH, 1));
+            scene.rig.setRef(scene.wide, 1, Refs.NULL);
+            scene.remote.add(Refs.of(Rig.OTHER_SHARD, WIDTH, 1));
+            scene.rig.trace(2);
+            for (int i = 0; i < 30; i++) scene.slice();
+            scene.failOver();
+            scene.finishMark();
+            for (int i = 0; i < 3; i++) scene.slice();
+            scene.failOver();
+            scene.rig.settle();
+            assertEquals(List.of(), scene.rig.acknowledgeMarks(), "the next leader has nothing to send");
         }
     }
 
