@@ -1,5 +1,10 @@
-package io.driftwood.gc;
+package io.driftwood.shard;
 
+import io.driftwood.gc.CollectorSettings;
+import io.driftwood.gc.CycleState;
+import io.driftwood.gc.EdgeWriter;
+import io.driftwood.gc.GcCommand;
+import io.driftwood.gc.SatbBarrier;
 import io.driftwood.heap.Heap;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.OutageBoundary;
