@@ -127,9 +127,13 @@ public final class GcCoordinator {
         // the wait (Q6).
         boolean mayWait = waitsForSilentPrograms && running.boundary.isNone();
         // Q8: a partial cycle is not worth a wait once its outage is over. It would only put off the full one.
-        boolean isOutdated = !IntStream.of(running.boundary.absentShards()).allMatch(tracker::isShardAbsent);
+        boolean isOutdated = isAnyAbsenteeBack();
         return IntStream.of(running.shards).anyMatch(isOutdated ? tracker::isShardAbsent : this::isLeftOut)
                 || (!mayWait && IntStream.of(running.waitingForPrograms()).anyMatch(tracker::isProgramSilent));
+    }
+
+    private boolean isAnyAbsenteeBack() {
+        return !IntStream.of(boundary.absentShards()).allMatch(tracker::isShardAbsent);
     }
 
     private void observeAbsences() {
@@ -177,6 +181,8 @@ public final class GcCoordinator {
         if (isPreparing) return;
         // Q7: until then nobody counts as absent, and a full cycle would make the shards drop the boundary.
         if (latestCycle == 0 && !boundary.isNone() && !tracker.knowsWhoIsSilent()) return;
+        // The old garbage has waited long enough, and the next outage may be near.
+        if (isAnyAbsenteeBack()) pacer.hurry();
         long nowNs = loop.nanoTime();
         int[] present = IntStream.of(directory.openShards())
                 .filter(shard -> !isLeftOut(shard))
