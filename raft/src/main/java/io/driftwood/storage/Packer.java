@@ -3,6 +3,7 @@ package io.driftwood.storage;
 import io.driftwood.wire.Bytes;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.Reader;
+import java.util.Arrays;
 import java.util.stream.LongStream;
 
 /**
@@ -63,10 +64,16 @@ public final class Packer {
         byte[] out = unpackBuffer;
         int words = length / Long.BYTES;
         int masks = source.offset() + LENGTH_BYTES;
+        int end = source.offset() + source.storedBytes();
+        // Each word's bytes are loaded as a whole word, and to ask each time whether there is one takes a fifth longer.
+        if (end + Long.BYTES > bytes.length) {
+            bytes = Arrays.copyOfRange(bytes, masks, end + Long.BYTES);
+            masks = 0;
+        }
         int from = masks + words;
         for (int i = 0; i < words; i++) {
             int mask = bytes[masks + i] & 0xFF;
-            Bytes.putI64(out, i * Long.BYTES, Long.expand(wordAt(bytes, from), NAMED_BYTES[mask]));
+            Bytes.putI64(out, i * Long.BYTES, Long.expand(Bytes.i64(bytes, from), NAMED_BYTES[mask]));
             from += Integer.bitCount(mask);
         }
         System.arraycopy(bytes, from, out, words * Long.BYTES, length % Long.BYTES);
@@ -86,14 +93,6 @@ public final class Packer {
         for (; at + Long.BYTES <= masksEnd; at += Long.BYTES) expectedBytes += Long.bitCount(Bytes.i64(bytes, at));
         for (; at < masksEnd; at++) expectedBytes += Integer.bitCount(bytes[at] & 0xFF);
         if (source.storedBytes() != expectedBytes) throw new MalformedException("packed bytes are not of their length");
-    }
-
-    /** With zeros for what lies past the array's end. */
-    private static long wordAt(byte[] bytes, int at) {
-        if (at + Long.BYTES <= bytes.length) return Bytes.i64(bytes, at);
-        long word = 0;
-        for (int i = bytes.length - 1; i >= at; i--) word = (word << 8) | (bytes[i] & 0xFF);
-        return word;
     }
 
     private static byte[] atLeast(byte[] buffer, int bytes) {
