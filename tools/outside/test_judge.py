@@ -290,7 +290,7 @@ class Advice(Case):
         status = [dict(at=S, problems=["Shard 1 has no leader: run driftwood recover"])]
         reads = [register(i, "read", i * S / 2, i * S / 2 + 1, shard=1) for i in range(3)]
         self.passes(*reads[1:], statuses=status)
-        self.breaks("G17", "was answering", *reads, statuses=status)
+        self.breaks("G16", "was answering", *reads, statuses=status)
 
 
 if __name__ == "__main__": unittest.main()
