@@ -245,6 +245,7 @@ final class LedgerLoad {
                 .orElseThrow();
         Footprint seen = Footprint.ofRead(account.toString(), view.getLong(RecordedAttempt.VERSION));
         session.begin(LoadNames.LEDGER, "read", seen.format()).since(startUs).done(0);
+        plans.readOriginal(scope, Objects.requireNonNull(view.follow(PLAN)));
         return view;
     }
 

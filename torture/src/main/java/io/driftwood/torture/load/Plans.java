@@ -105,6 +105,17 @@ record Plans(RecordingSession session) {
                 .orElseThrow();
     }
 
+    /** At the end of an edge a shard may show its copy of an immutable object (X15), which would hide that the object had been freed. */
+    void readOriginal(Scope scope, View head) {
+        if (!head.isImmutable()) return;
+        int index = RecordingSession.random().nextInt(PART_COUNT + 1);
+        Ref object = index == 0 ? head.ref() : Objects.requireNonNull(head.getRef(index - 1));
+        long number = Payloads.check(head.getBytes(0));
+        session.number(
+                session.begin(LoadNames.TRANSACTION, "read", object.toString()),
+                () -> checkObject(scope.read(object), number, index).getLong(WRITES));
+    }
+
     /** For its maker alone. A write to a mutable part must not be hidden by the copy in an outbox, or undone by it (X2, X4). */
     void use(Scope scope, Ref head, long number) {
         View plan = read(scope, head, number);
