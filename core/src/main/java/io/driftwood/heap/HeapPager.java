@@ -9,7 +9,7 @@ import java.util.Arrays;
  * other way to an object is by a slot that has just been through that.
  *
  * <p>It loads only the object that was asked for, and not its word, so that no request takes much more memory than its reply. A scan
- * would then read each extent 64 times, so the latest few are kept.
+ * would then read each extent many times, so the latest few are kept.
  */
 public final class HeapPager {
     private static final int KEPT_EXTENTS = 16;
@@ -46,6 +46,8 @@ public final class HeapPager {
         int extent = index.extentOf(slot);
         if (extent == HeapIndex.NONE) return false;
         in.wrap(bytesOf(extent), 0, index.length(extent));
+        int stride = index.stride(extent);
+        if (stride != 0) heap.records.readCells(slot >>> 6, stride - Tags.BYTES, index.slots(extent), in, 1L << slot);
         while (!heap.isLive(slot)) heap.records.read(in, 1L << slot);
         in.wrap(keptBytes[0], 0, 0);
         return true;

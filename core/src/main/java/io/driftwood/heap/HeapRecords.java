@@ -115,7 +115,7 @@ final class HeapRecords {
                 int room = room(Tags.sizeClass(tag));
                 restoreWord(number, tag, in.i64(), head - number == RUN ? room : Cells.NO_ROOM);
             }
-            case CELLS -> readCells(number, in, wanted);
+            case CELLS -> readCells(number, room(in.u8()), in.i64(), in, wanted);
             case ORIGIN -> origins.set(number, in.i64());
             default -> throw noRecord(head);
         }
@@ -134,6 +134,9 @@ final class HeapRecords {
         boolean isOfWord;
         int tag;
 
+        /** What each slot takes at the record's end, if it is of cells, and otherwise 0. */
+        int stride;
+
         /** Moves past the record. */
         void read(Reader in) {
             int head = in.i32();
@@ -142,6 +145,7 @@ final class HeapRecords {
             word = kind == OBJECT || kind == ORIGIN ? number >>> 6 : number;
             isOfWord = kind == TABLE || kind == RUN;
             slots = 0;
+            stride = 0;
             switch (kind) {
                 case OBJECT -> {
                     slots = 1L << number;
@@ -153,7 +157,7 @@ final class HeapRecords {
                     in.skip(Long.BYTES);
                 }
                 case CELLS -> {
-                    int stride = Tags.BYTES + room(in.u8());
+                    stride = Tags.BYTES + room(in.u8());
                     slots = in.i64();
                     in.skip(stride * Long.bitCount(slots));
                 }
@@ -163,9 +167,9 @@ final class HeapRecords {
         }
     }
 
-    private void readCells(int word, Reader in, long wanted) {
-        int room = room(in.u8());
-        for (long bits = in.i64(); bits != 0; bits &= bits - 1) {
+    /** @param present the slots whose cells come next */
+    void readCells(int word, int room, long present, Reader in, long wanted) {
+        for (long bits = present; bits != 0; bits &= bits - 1) {
             if ((Long.lowestOneBit(bits) & wanted) == 0) {
                 in.skip(Tags.BYTES + room);
                 continue;
