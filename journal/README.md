@@ -118,6 +118,7 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | [A salvage's hold](salvage-hold.md) | Keep what existed before a salvage, by taking earlier eras for roots | What a loss had cut off was freed within seconds |
 | [Ids with their cluster](object-ids.md) | An id that is kept outside includes its cluster, and a restored cluster refuses a bare one | Two restores of one backup can't agree on 64 bits |
 | [Paged backups](paged-backups.md) | Read a backup's objects from its files as they are needed | It had to fit in memory, and views need the same |
+| [A server of views](view-server.md) | A view is a backup that a process of its own takes and serves, and changes come from comparing two | Writers pay only for the cut and a checkpoint |
 | [Faults of the surroundings](surroundings.md) | The launcher reads only a marked line, a node obeys every limit above it, and the client is a module | Other systems' faults showed here too |
 
 ## The heap and the client

@@ -65,7 +65,6 @@ The large backup adds about 90 MiB to what the JVM takes for the small one, whic
 **The price is speed:** random gets are about half as fast, and scans a third slower. Nothing has been profiled. A larger least cache would give small backups their speed back, and break the tenth for them.
 With `-Xmx48m` the large backup's batches fell to 9,000 a second, with 33 MiB of that heap live. A cold disk has not been tried: each miss would then wait for it, one at a time.
 
-## Left for a server of views
+## Since
 
-`BackupHeap` takes frames from any link, is given its cache's size, and fails by itself, so several can share a loop. But `add` reads a whole file on the calling thread, so a server should add and settle
-a view away from the loop that serves. Each view has a cache of its own, and settling needs all of its shards in one process.
+[The server of views](view-server.md) indexes files away from its loop, shares one cache among its views, and made extents smaller. Settling still needs all of the shards in one process.
