@@ -127,6 +127,15 @@ class KeyOnlyIndexTest extends IndexCase {
         assertTrue(attempts.get() > 8, "no guess was wrong");
     }
 
+    @Test
+    void aGuessPutsNothingInAnIndexThatAnotherProgramHasDropped() {
+        for (int port = 0; port < 20; port++) program.put("a", new Order(port, 0));
+        View root = indexRoot();
+        open(Order.class).map().dropIndex("port");
+        for (int port = 0; port < 3; port++) program.put("c" + port, new Order(port, 0));
+        assertEquals(0, program.scope().raw().read(root.ref()).refCount());
+    }
+
     private static Map<String, Order> orders(int port) {
         return IntStream.range(0, 200).boxed().collect(Collectors.toMap(i -> port + "/" + i, _ -> new Order(port, 0)));
     }

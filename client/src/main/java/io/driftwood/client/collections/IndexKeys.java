@@ -6,9 +6,10 @@ import io.driftwood.client.WrongTypeException;
 import io.driftwood.client.typed.DeclarationException;
 import io.driftwood.client.typed.StoredObject;
 import io.driftwood.client.typed.StoredRecord;
+import java.util.Arrays;
 import java.util.NavigableSet;
-import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +35,7 @@ record IndexKeys(IndexDeclaration heaps, KeyPath path, KeyShape shape) {
     /** Throws unless the path leads to keys of the index's type. */
     static void checkTypes(Index<?, ?> index, StoredRecord specimen) {
         try {
-            index.path.addKeys(specimen, KeyShape.of(index.codec.declaration()), new TreeSet<>(Keys.ORDER));
+            index.path.addKeys(specimen, KeyShape.of(index.codec.declaration()), key -> {});
         } catch (DeclarationException wrong) {
             throw new DeclarationException(
                     "the index " + index + " can't be on " + index.path + ": " + wrong.getMessage());
@@ -84,10 +85,21 @@ record IndexKeys(IndexDeclaration heaps, KeyPath path, KeyShape shape) {
     /** Each is a {@link Index#treeKey}. */
     NavigableSet<byte[]> of(@Nullable StoredObject value, byte[] inMap) {
         NavigableSet<byte[]> inTree = new TreeSet<>(Keys.ORDER);
-        if (value == null) return inTree;
-        Set<byte[]> keys = new TreeSet<>(Keys.ORDER);
+        if (value != null) forEachKey(value, key -> inTree.add(Index.treeKey(key, inMap)));
+        return inTree;
+    }
+
+    /** Whether a value has the key that an entry of the tree begins with. A search asks this for each hit, so it sorts and keeps nothing. */
+    boolean has(StoredObject value, byte[] treeKey) {
+        int end = Index.inMapAt(treeKey);
+        boolean[] isFound = {false};
+        forEachKey(value, key -> isFound[0] |= Arrays.equals(key, 0, key.length, treeKey, 1, end));
+        return isFound[0];
+    }
+
+    private void forEachKey(StoredObject value, Consumer<byte[]> action) {
         try {
-            path.addKeys(value.record, shape, keys);
+            path.addKeys(value.record, shape, action);
         } catch (WrongTypeException tooWide) {
             throw new WrongTypeException("this " + value + " does not fit the index '" + this + " by " + heaps.keys()
                     + "': " + tooWide.getMessage() + Widths.REPLACE_IT);
@@ -95,8 +107,6 @@ record IndexKeys(IndexDeclaration heaps, KeyPath path, KeyShape shape) {
             throw new DeclarationException("the map has an index called " + this + ", but " + lacking.getMessage()
                     + ". To write such a value, drop the index");
         }
-        for (byte[] key : keys) inTree.add(Index.treeKey(key, inMap));
-        return inTree;
     }
 
     /** B8: for an index that the value is not going into now. If it never could, that is for the build to say. */

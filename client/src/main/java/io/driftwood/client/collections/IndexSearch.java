@@ -53,6 +53,8 @@ final class IndexSearch<V, I> {
     private Pass begin(Indexes.Kept in, Scan.Bounds bounds) {
         return Parts.exclusively(context, () -> {
             Source source = Source.forStream(context, name);
+            // First, so that the map's entries lead the commit, and its new objects go beside those.
+            if (context instanceof TypedTransaction tx) TreeChanges.of(map.merger(), tx);
             var own = context instanceof TypedTransaction tx
                     ? map.indexes().changes(in, tx).madeSoFar(bounds)
                     : Scan.NO_CHANGES;

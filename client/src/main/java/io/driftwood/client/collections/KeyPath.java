@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -25,8 +26,8 @@ import org.jspecify.annotations.Nullable;
  * A name is the heap's for a component, with a backslash before any dot in it.
  */
 sealed interface KeyPath {
-    /** Adds none for a null on the way. */
-    void addKeys(StoredRecord record, KeyShape shape, Set<byte[]> keys);
+    /** Gives none for a null on the way, and may give one twice. */
+    void addKeys(StoredRecord record, KeyShape shape, Consumer<byte[]> keys);
 
     static KeyPath parse(String text) {
         Parser parser = new Parser(text);
@@ -47,16 +48,16 @@ sealed interface KeyPath {
     /** @param fanOuts how many collections, one inside the other, it goes through the elements of */
     record Step(String name, int fanOuts, @Nullable KeyPath rest) implements KeyPath {
         @Override
-        public void addKeys(StoredRecord record, KeyShape shape, Set<byte[]> keys) {
+        public void addKeys(StoredRecord record, KeyShape shape, Consumer<byte[]> keys) {
             addKeys(record.get(name), fanOuts, shape, keys);
         }
 
-        private void addKeys(StoredValue value, int depth, KeyShape shape, Set<byte[]> keys) {
+        private void addKeys(StoredValue value, int depth, KeyShape shape, Consumer<byte[]> keys) {
             if (depth > 0) {
                 for (StoredValue element : value.elements()) addKeys(element, depth - 1, shape, keys);
             } else if (rest == null) {
                 byte[] key = shape.keyOf(value);
-                if (key != null) keys.add(key);
+                if (key != null) keys.accept(key);
             } else {
                 StoredRecord nested = value.record();
                 if (nested != null) rest.addKeys(nested, shape, keys);
@@ -71,7 +72,7 @@ sealed interface KeyPath {
 
     record Union(List<KeyPath> branches) implements KeyPath {
         @Override
-        public void addKeys(StoredRecord record, KeyShape shape, Set<byte[]> keys) {
+        public void addKeys(StoredRecord record, KeyShape shape, Consumer<byte[]> keys) {
             for (KeyPath branch : branches) branch.addKeys(record, shape, keys);
         }
 
@@ -84,7 +85,7 @@ sealed interface KeyPath {
     /** A key that is a record, with a path for each of its components. If those give several keys, it has every combination. */
     record Tuple(List<KeyPath> parts) implements KeyPath {
         @Override
-        public void addKeys(StoredRecord record, KeyShape shape, Set<byte[]> keys) {
+        public void addKeys(StoredRecord record, KeyShape shape, Consumer<byte[]> keys) {
             if (shape.parts().size() != parts.size())
                 throw new DeclarationException("the key of " + this + " must be a record of " + parts.size()
                         + " components, and not " + shape.kind());
@@ -92,7 +93,7 @@ sealed interface KeyPath {
             List<Set<byte[]>> choices = new ArrayList<>();
             for (KeyPath part : parts) {
                 Set<byte[]> own = new TreeSet<>(Keys.ORDER);
-                part.addKeys(record, shape.parts().get(choices.size()), own);
+                part.addKeys(record, shape.parts().get(choices.size()), own::add);
                 choices.add(own);
             }
             if (choices.stream().anyMatch(Set::isEmpty)) return;
@@ -103,7 +104,7 @@ sealed interface KeyPath {
                         .flatMap(start -> ends.stream().map(end -> KeyShape.join(List.of(start, end))))
                         .toList();
             }
-            keys.addAll(starts);
+            starts.forEach(keys);
         }
 
         @Override

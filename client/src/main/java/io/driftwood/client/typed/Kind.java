@@ -1,6 +1,8 @@
 package io.driftwood.client.typed;
 
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 
 /**
@@ -21,12 +23,20 @@ enum Kind {
     /** The same, and a reference field for the list of its handles. A record counts, since it may gain a handle later. */
     VALUE_WITH_HANDLES;
 
+    /** Each write to an indexed map asks for the kind of every component, and a heap has only so many types. */
+    private static final Map<String, Kind> BY_TYPE = new ConcurrentHashMap<>();
+
     private static final Set<String> PRIMITIVES =
             Set.of("boolean", "byte", "short", "char", "int", "long", "float", "double");
     private static final Pattern MAY_HOLD_HANDLES = Pattern.compile("(^|[<,])(Handle<|Ref[,>]|record |sealed )");
 
     /** @param type such as {@code long} or {@code Handle<Port>} */
     static Kind of(String type) {
+        Kind known = BY_TYPE.get(type);
+        return known != null ? known : BY_TYPE.computeIfAbsent(type, Kind::parse);
+    }
+
+    private static Kind parse(String type) {
         if (type.equals("Ref") || type.startsWith("Handle<")) return REFERENCE;
         if (type.startsWith("List<Handle<")) return HANDLE_LIST;
         if (PRIMITIVES.contains(type)) return NUMBER;

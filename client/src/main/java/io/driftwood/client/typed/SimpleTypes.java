@@ -110,9 +110,12 @@ final class SimpleTypes {
     }
 
     private static boolean isWider(String from, String to) {
-        return from.equals(to)
-                || WIDENINGS.stream()
-                        .anyMatch(names -> names.contains(from) && names.indexOf(to) > names.indexOf(from));
+        if (from.equals(to)) return true;
+        for (List<String> names : WIDENINGS) {
+            int at = names.indexOf(from);
+            if (at >= 0 && names.indexOf(to) > at) return true;
+        }
+        return false;
     }
 
     /** A later program may have widened the field. */

@@ -7,6 +7,9 @@ import io.driftwood.client.WrongTypeException;
 import java.lang.invoke.MethodType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +21,9 @@ public final class StoredValue {
     private static final String RECORD = "record ";
     private static final String SEALED = "sealed ";
     private static final String ENTRY = "Entry<";
+
+    /** Its keys are all the JDK's own classes. */
+    private static final Map<Class<?>, List<ValueType>> BOXED_AND_NOT = new ConcurrentHashMap<>();
 
     /** What takes the place of a plain value that was never stored. */
     enum Blank {
@@ -53,13 +59,20 @@ public final class StoredValue {
      * @throws WrongTypeException if it is a whole number that does not fit
      */
     public @Nullable Object simple(Class<?> boxed) {
-        for (Class<?> each :
-                List.of(boxed, MethodType.methodType(boxed).unwrap().returnType())) {
-            ValueType wanted = requireNonNull(SimpleTypes.of(each));
-            if (SimpleTypes.differOnlyInWidth(type, wanted.declaration()))
-                return readsAsEmpty ? wanted.inOlderValue() : wanted.restore(plain);
-        }
+        List<ValueType> forms = BOXED_AND_NOT.computeIfAbsent(boxed, StoredValue::boxedAndNot);
+        for (ValueType wanted : forms) if (type.equals(wanted.declaration())) return as(wanted);
+        for (ValueType wanted : forms) if (SimpleTypes.differOnlyInWidth(type, wanted.declaration())) return as(wanted);
         throw isNo(boxed.getSimpleName());
+    }
+
+    private static List<ValueType> boxedAndNot(Class<?> boxed) {
+        return Stream.of(boxed, MethodType.methodType(boxed).unwrap().returnType())
+                .map(each -> requireNonNull(SimpleTypes.of(each)))
+                .toList();
+    }
+
+    private @Nullable Object as(ValueType wanted) {
+        return readsAsEmpty ? wanted.inOlderValue() : wanted.restore(plain);
     }
 
     /** What the heap calls the constant. */
@@ -83,9 +96,9 @@ public final class StoredValue {
         if (isSpecimen) return List.of(new StoredValue(holder, component + "[]", element, Blank.SPECIMEN, lines));
         List<?> all = plain == null ? List.of() : (List<?>) plain;
         List<StoredValue> elements = new ArrayList<>(all.size());
+        String each = component + "[]";
         for (int at = 0; at < all.size(); at += isMap ? 2 : 1)
-            elements.add(new StoredValue(
-                    holder, component + "[]", element, isMap ? all.subList(at, at + 2) : all.get(at), lines));
+            elements.add(new StoredValue(holder, each, element, isMap ? all.subList(at, at + 2) : all.get(at), lines));
         return elements;
     }
 

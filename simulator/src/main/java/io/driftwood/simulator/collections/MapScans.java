@@ -1,5 +1,6 @@
 package io.driftwood.simulator.collections;
 
+import io.driftwood.client.DamagedException;
 import io.driftwood.client.collections.HeapEntry;
 import io.driftwood.client.collections.HeapSortedMap;
 import io.driftwood.client.collections.Index;
@@ -90,12 +91,21 @@ record MapScans<V extends Record>(Turn turn, OpenMap<V> open) {
                     matches);
             turn.books.world.count("collections: searches of an index");
         } catch (DeclarationException notThere) {
-            boolean mayBeMissing = turn.audits
-                    ? turn.books.isHeapFull
-                    : (index == open.byDay() && !open.plan().replacesIndex())
-                            || open.plan().startsBare();
-            if (!mayBeMissing || !String.valueOf(notThere.getMessage()).contains("dropped")) throw notThere;
+            if (!mayBeUndeclared(index)
+                    || !String.valueOf(notThere.getMessage()).contains("dropped")) throw notThere;
+        } catch (DamagedException tooOld) {
+            // One from before a salvage is never searched, and only an open that declares it builds its successor.
+            boolean isTooOld = turn.schema.heap().hasHadLoss()
+                    && String.valueOf(tooOld.getMessage()).contains("builds it anew");
+            if (!mayBeUndeclared(index) || !isTooOld) throw tooOld;
         }
+    }
+
+    private boolean mayBeUndeclared(Index<V, Long> index) {
+        return turn.audits
+                ? turn.books.isHeapFull
+                : (index == open.byDay() && !open.plan().replacesIndex())
+                        || open.plan().startsBare();
     }
 
     void size() {
