@@ -49,7 +49,7 @@ public final class Oracle implements ShardObserver {
     public void freeing(long ref, boolean locally) {
         if (reachedAtEntry != shadows.entries()) {
             reachedAtEntry = shadows.entries();
-            reached = trace(new LongArrayList());
+            reached = trace(shadows.heldAt(Refs.shard(ref)), new LongArrayList());
             if (!locally) onSweep.accept(Refs.shard(ref));
         }
         if (!locally) swept++;
@@ -79,7 +79,7 @@ public final class Oracle implements ShardObserver {
 
     /** The stored objects that neither the roots nor the exempt objects lead to. */
     public LongArrayList garbage(LongArrayList exempt) {
-        Map<Long, Object> live = trace(exempt);
+        Map<Long, Object> live = trace(shadows.held(), exempt);
         LongArrayList garbage = new LongArrayList();
         shadows.objects().forEachOrderedLong(ref -> {
             if (!live.containsKey(ref)) garbage.addLong(ref);
@@ -96,7 +96,7 @@ public final class Oracle implements ShardObserver {
         return garbage;
     }
 
-    private Map<Long, Object> trace(LongArrayList exempt) {
+    private Map<Long, Object> trace(LongArrayList held, LongArrayList exempt) {
         Map<Long, Object> from = new HashMap<>();
         LongArrayList found = new LongArrayList();
         holders.forEachHeld((holder, ref) -> visit(ref, holder, from, found));
@@ -109,7 +109,7 @@ public final class Oracle implements ShardObserver {
         // Garbage may well point to what has been freed, so these are not checked.
         found.clear();
         // H10. A held object may have been garbage, but nothing more that it points to may go.
-        shadows.held().forEachOrderedLong(ref -> visit(ref, "a salvage's hold", from, found));
+        held.forEachOrderedLong(ref -> visit(ref, "a salvage's hold", from, found));
         exempt.forEachOrderedLong(ref -> visit(ref, "an exempt object", from, found));
         follow(from, found);
         return from;

@@ -49,6 +49,10 @@ public final class ShadowShards implements AutoCloseable {
     private final Set<Long> freedUnseen = new HashSet<>();
 
     private int heldEra;
+
+    // The latest salvage's cluster, and what was held before it.
+    private long salvaged;
+    private int formerHeldEra;
     private int digestEvery = 16;
     private long entries;
     private boolean compares = true;
@@ -322,6 +326,13 @@ public final class ShadowShards implements AutoCloseable {
     /** H10: the operator has been promised that objects of earlier eras than this are kept. What the shards believe has no say. */
     public void holdBefore(int era) {
         heldEra = era;
+        formerHeldEra = Math.min(formerHeldEra, era);
+    }
+
+    /** Call it before that salvage's {@link #holdBefore}. */
+    public void salvagedAs(long cluster) {
+        salvaged = cluster;
+        formerHeldEra = heldEra;
     }
 
     public boolean hasHold() {
@@ -329,8 +340,18 @@ public final class ShadowShards implements AutoCloseable {
     }
 
     public LongArrayList held() {
-        LongArrayList held = hasHold() ? objects() : new LongArrayList();
-        held.removeIfLong(ref -> Refs.era(ref) >= heldEra);
+        return heldBefore(heldEra);
+    }
+
+    /** What that shard must keep. Until its first step of the founding, its log is the former cluster's, and may have that one's sweep. */
+    LongArrayList heldAt(int id) {
+        Shard shard = shard(id);
+        return heldBefore(shard == null || shard.hasEnteredFoundingOf(salvaged) ? heldEra : formerHeldEra);
+    }
+
+    private LongArrayList heldBefore(int era) {
+        LongArrayList held = era > 0 ? objects() : new LongArrayList();
+        held.removeIfLong(ref -> Refs.era(ref) >= era);
         return held;
     }
 

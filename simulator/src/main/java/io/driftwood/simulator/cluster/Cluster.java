@@ -166,6 +166,7 @@ public final class Cluster implements AutoCloseable {
         world.log("THE CLUSTER HAS BEEN SALVAGED");
         former.add(map.cluster());
         map = started;
+        shadows.salvagedAs(started.cluster());
         if (started.ancestry().hasLoss() && started.protocol() >= Salvages.SINCE_PROTOCOL)
             shadows.holdBefore(started.ancestry().era());
         expired = ExpiredPrograms.NONE;
