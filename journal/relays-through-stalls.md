@@ -67,3 +67,25 @@ I first thought of using their share of the outstanding requests. But on a quick
 
 It is written before they are borrowed. **Do routes now hold on those machines, and is the whole rate done?** The simulation has no tunnel that takes a third of the processor, and was tuned to one run. The layout and commands are the same, but the steps last 40 s.
 The build also has the home's copies, gathered reports and the new client, so the rate will not say what routing gained by itself. The lines' waits and the route changes will. The floor runs first, on the same machines.
+
+### The answer: routes hold, and 99.2% of the rate is done
+
+It ran once, at `5845e481`, and took 118 core-hours. **These machines were better than the first run's:** their hosts took 7% of a node's time and almost none of a planner's, and the floor was two thirds of the first. So the two runs are no fair comparison.
+
+| offered a second | done | p50 / p99, ms | the floor's | urgent wait | background wait | relayed routes | a node's changes a second |
+|--:|--:|---|---|--:|--:|--:|--:|
+| 100,000 | 99,954 | 16 / 314 | 17 / 156 | 0.4 | 2.6 | 1 | 9 |
+| 417,000 | 413,816 | 67 / 2,179 | 54 / 172 | 5.0 | 25 | 356 | 44 |
+| 833,000 | 826,279 | 73 / 472 | 62 / 205 | 6.3 | 19 | 359 | 32 |
+
+The waits are the median node's mean, in ms. The worst node in a hundred waited 27 to 220 in the urgent line. Nothing was wrong, and the audit passed. At the full rate 574,000 a second won, the nodes used 158 cores and the planners 52.
+
+**It is not clean,** by the mark that was set:
+- 0.8% were refused. Most of the refusals that the bench printed named shard 150, in every step. I take it to have had the hottest order, which with so few orders gets 1.4% of all replans, but did not check.
+- The slowest 1% of the first two steps waited 0.7 s for blanks.
+- Eleven nodes were at some time found much slower than their peers, and lost their leads. Shards were also moved for their load.
+- **Cycles took 17 to 25 s, on 5.6 million objects,** and by the second step at least four of 13 had been abandoned. Stored objects reached 20 times the live ones. For most of a mark only a few shards were still sending, each 5,000 to 20,000 marks a second.
+- The bench's own report, with the planners' lines, was too large to fetch and was lost.
+
+A leader had at most 16 short batches of marks in flight, so eight slow destinations could take every place. Both windows now have a place more for every four destinations.
+With `simulate --scale 200 --network tunnel --round-trip 6 --rate 300 --orders 512 --stalls 40 --stall-gap 300`, one cycle took 3.9 s where it had taken 4.6, and at a tenth of the load 0.57 s against 0.73. That is one cycle of one seed, and it has not run on machines.

@@ -30,6 +30,9 @@ final class MarkOutbox {
 
     private static final int SHORT_BATCH_WINDOW = 16;
 
+    /** Both windows have a place more for so many destinations. Among hundreds some are always slow, and would take every place. */
+    private static final int DESTINATIONS_PER_PLACE = 4;
+
     private static final int MAX_DOUBLINGS = 2;
 
     /** A slow shard hears every leader's repeats, which slow it further. So the more there are, the longer each waits. */
@@ -231,7 +234,7 @@ final class MarkOutbox {
         sendFullBatches(nowNs);
         if (nowNs - nextResendCheckNs >= 0) resendOverdue(nowNs);
         shortBatchesPaidToNs = Math.max(shortBatchesPaidToNs - nowNs, -SHORT_BATCH_BURST * SHORT_BATCH_GAP_NS) + nowNs;
-        while ((drained || isFlushing()) && batchesInFlight < SHORT_BATCH_WINDOW && !waiting.isEmpty()) {
+        while ((drained || isFlushing()) && hasPlaceIn(SHORT_BATCH_WINDOW) && !waiting.isEmpty()) {
             if (shortBatchesPaidToNs - nowNs > 0) return shortBatchesPaidToNs - nowNs;
             Destination to = waiting.remove();
             to.isWaiting = false;
@@ -244,12 +247,16 @@ final class MarkOutbox {
     }
 
     private void sendFullBatches(long nowNs) {
-        while (batchesInFlight < WINDOW && !filled.isEmpty()) {
+        while (hasPlaceIn(WINDOW) && !filled.isEmpty()) {
             Destination to = filled.remove();
             to.isFilled = false;
             if (canSendFull(to)) sendFirst(to, false, nowNs);
             noteIfFilled(to);
         }
+    }
+
+    private boolean hasPlaceIn(int window) {
+        return batchesInFlight < window + destinations.size() / DESTINATIONS_PER_PLACE;
     }
 
     private static boolean canSendFull(Destination to) {
