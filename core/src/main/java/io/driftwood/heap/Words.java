@@ -26,6 +26,10 @@ final class Words {
     private static final int CHUNK_BYTES = (RECORD_BYTES << CHUNK_BITS) + RECORD_BYTES;
 
     private long[] chunks = {};
+
+    /** For each chunk, where word 0 would be if all lay in a row with its own. */
+    private long[] origins = {};
+
     private int count;
 
     int count() {
@@ -78,15 +82,18 @@ final class Words {
 
     /** Where the word's fields begin, for those who need several. */
     long record(int word) {
-        long aligned = (chunks[word >>> CHUNK_BITS] + RECORD_BYTES) & -RECORD_BYTES;
-        return aligned + (long) RECORD_BYTES * (word & ((1 << CHUNK_BITS) - 1));
+        return origins[word >>> CHUNK_BITS] + (long) RECORD_BYTES * word;
     }
 
     void extendTo(int newCount) {
         count = newCount;
         while (chunks.length << CHUNK_BITS < count) {
-            chunks = Arrays.copyOf(chunks, chunks.length + 1);
-            chunks[chunks.length - 1] = Memory.allocateZeroed(CHUNK_BYTES);
+            int chunk = chunks.length;
+            chunks = Arrays.copyOf(chunks, chunk + 1);
+            origins = Arrays.copyOf(origins, chunk + 1);
+            chunks[chunk] = Memory.allocateZeroed(CHUNK_BYTES);
+            long aligned = (chunks[chunk] + RECORD_BYTES) & -RECORD_BYTES;
+            origins[chunk] = aligned - ((long) RECORD_BYTES * chunk << CHUNK_BITS);
         }
     }
 
@@ -97,6 +104,7 @@ final class Words {
     void close() {
         FreedBlocks.freeAll(chunks, CHUNK_BYTES);
         chunks = new long[0];
+        origins = chunks;
         count = 0;
     }
 }
