@@ -167,6 +167,19 @@ public final class ObjectLayout {
     public static boolean isValid(byte[] bytes, int at, int size) {
         if (at < 0 || size < HEADER_BYTES || size > MAX_BYTES || size > bytes.length - at) return false;
         long header = Bytes.i64(bytes, at);
+        return isPlain(header) ? size == plainBytes(header) : hasValidEnds(bytes, at, size, header);
+    }
+
+    /** Whether it has no byte fields, and is not wide. Its size is then within the limit. */
+    private static boolean isPlain(long header) {
+        return (header & (MAY_BE_WIDE | (long) MAX_BLOBS << 36)) == 0;
+    }
+
+    private static int plainBytes(long header) {
+        return fixedBytes(refBits(header), longBits(header), 0);
+    }
+
+    private static boolean hasValidEnds(byte[] bytes, int at, int size, long header) {
         int data = dataOffset(header);
         if (data > size) return false;
         int end = 0;
@@ -180,8 +193,14 @@ public final class ObjectLayout {
 
     /** Checks the image at the reader's position, moves past it, and returns its size. */
     public static int skip(Reader in) {
-        int at = in.position();
         long header = in.i64();
+        if (!isPlain(header)) return skipAfter(header, in);
+        in.skip(plainBytes(header) - HEADER_BYTES);
+        return plainBytes(header);
+    }
+
+    private static int skipAfter(long header, Reader in) {
+        int at = in.position() - HEADER_BYTES;
         in.skip(8 * (refs(header) + longs(header)));
         int end = 0;
         for (int left = blobs(header); left > 0; left--) {
