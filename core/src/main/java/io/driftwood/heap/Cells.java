@@ -109,17 +109,16 @@ final class Cells {
     }
 
     /** The room of a blank in a run, whose cell is yet to be written. For any other slot it is {@link #NO_ROOM}. */
-    int roomIfUnwritten(int slot) {
-        long record = words.record(slot >>> 6);
+    static int roomIfUnwritten(long record, int slot) {
         long unwritten = Memory.getLong(record + Words.BLANK) & ~Memory.getLong(record + Words.WRITTEN);
         return (unwritten & (1L << slot)) == 0 ? NO_ROOM : roomIn(Memory.getLong(record + Words.GEOMETRY));
     }
 
-    /** As {@link #place}, for such a blank. */
-    long placeUnwritten(int slot) {
-        long record = words.record(slot >>> 6);
+    /** As {@link #place}, for such a blank, which is one no longer. */
+    static long placeUnwritten(long record, int slot) {
         long cell = cell(Memory.getLong(record + Words.GEOMETRY), slot);
         Memory.putLong(record + Words.WRITTEN, Memory.getLong(record + Words.WRITTEN) | (1L << slot));
+        Memory.putLong(record + Words.BLANK, Memory.getLong(record + Words.BLANK) & ~(1L << slot));
         Memory.putInt(cell, Tags.generation(Memory.getInt(record + Words.TAG)));
         return cell + Tags.BYTES;
     }

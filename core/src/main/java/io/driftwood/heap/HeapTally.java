@@ -50,16 +50,12 @@ final class HeapTally {
         bytes -= (long) Long.bitCount(bits) * claim(cellBytes);
         if (cellBytes > SizeClasses.MAX_CELL_BYTES) large.clearAll(word, bits);
         long blankBits = words.get(Words.BLANK, word) & bits;
-        if (blankBits != 0) fill(word, blankBits, cellBytes);
-    }
-
-    /** These are blanks no longer. */
-    void fill(int word, long blankBits, int cellBytes) {
+        if (blankBits == 0) return;
         words.clearBits(Words.BLANK, word, blankBits);
         addBlanks(-Long.bitCount(blankBits), cellBytes);
     }
 
-    private void addBlanks(int more, int cellBytes) {
+    void addBlanks(int more, int cellBytes) {
         blanks += more;
         blankBytes += (long) more * claim(cellBytes);
     }
