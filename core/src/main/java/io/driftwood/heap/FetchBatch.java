@@ -71,7 +71,7 @@ public final class FetchBatch {
         for (int i = 0; i < followed; i++) add(fields[i], nextNotes[i]);
         arrived = followed;
         followed = 0;
-        if (cellCount > 0) heap.cells().fetchCells(cells, cellCount);
+        if (cellCount > 0) heap.cells().fetchBlanks(cells, cellCount);
         cellCount = 0;
         if (added > 0) heap.cells().locate(objects, added);
         fetched = added;
