@@ -75,16 +75,6 @@ final class Cells {
         return words.has(Words.BLANK, slot) ? Tags.generation(words.tag(slot >>> 6)) : -1;
     }
 
-    /** Zero exactly if the slot has an object of this generation. It does not branch on whether that is a blank. */
-    int differsFrom(int slot, int generation) {
-        long record = words.record(slot >>> 6);
-        long written = (Memory.getLong(record + Words.WRITTEN) >>> slot) & 1;
-        long live = ((Memory.getLong(record + Words.BLANK) >>> slot) & 1) | written;
-        long tag = record + Words.TAG;
-        long holder = tag + ((cell(Memory.getLong(record + Words.GEOMETRY), slot) - tag) & -written);
-        return Tags.generation(Memory.getInt(holder) ^ generation) | ((int) live ^ 1);
-    }
-
     /** A free slot looks like a blank. */
     long imageOrBlank(int slot) {
         long cell = writtenCell(slot);

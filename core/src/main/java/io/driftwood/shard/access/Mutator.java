@@ -201,7 +201,6 @@ public final class Mutator {
 
     /** The same for each reference of a valid image. */
     public void checkStorable(byte[] image, int at) {
-        if (heap.hasPlainRefs(image, at)) return;
         for (int field = 0, count = ObjectLayout.refs(Bytes.i64(image, at)); field < count; field++)
             storable(Bytes.i64(image, at + ObjectLayout.refOffset(field)));
     }
