@@ -57,7 +57,7 @@ final class Cells {
         return cell(words.get(Words.GEOMETRY, slot >>> 6), slot);
     }
 
-    static long cell(long geometry, int slot) {
+    private static long cell(long geometry, int slot) {
         return (geometry >>> STRIDE_BITS) + (long) stride(geometry) * (slot & 63);
     }
 
@@ -205,7 +205,7 @@ final class Cells {
         return roomIn(words.get(Words.GEOMETRY, word));
     }
 
-    static int roomIn(long geometry) {
+    private static int roomIn(long geometry) {
         int stride = stride(geometry);
         return stride <= TABLE_STRIDE ? NO_ROOM : stride - Tags.BYTES;
     }

@@ -83,7 +83,6 @@ public final class TransactionParticipant {
     private void fill(long blank, Reader image) {
         int at = image.position();
         int size = ObjectLayout.skip(image);
-        if (heap.filler.fill(blank, image.array(), at, size)) return;
         if (size <= heap.blankRoom(blank)) heap.fill(Refs.slot(blank), image.array(), at, size);
         else if (isFalse(blank, image.array(), at, size)) falsePosts++;
     }
