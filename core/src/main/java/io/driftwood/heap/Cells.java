@@ -29,6 +29,7 @@ final class Cells {
     /** The most of a cell that is fetched. The processor foresees the rest of a longer one by itself. */
     private static final int MAX_FETCHED_BYTES = 128;
 
+    private static final int NO_SLOT = -1;
     private static final int LAST_INT = 0xFE;
     private static final int TABLE_STRIDE = Long.BYTES;
     private static final int STRIDE_BITS = 10;
@@ -42,6 +43,11 @@ final class Cells {
 
     /** The live slots whose objects do not lie in their cells. */
     private final Bitmap indirect = new Bitmap();
+
+    // The object that was last found.
+    private int foundSlot = NO_SLOT;
+    private int foundGeneration;
+    private long foundImage;
 
     /** Only so that the compiler cannot drop loads that are made to fill the cache. */
     long fetched;
@@ -75,8 +81,51 @@ final class Cells {
         return words.has(Words.BLANK, slot) ? Tags.generation(words.tag(slot >>> 6)) : -1;
     }
 
+    /**
+     * Whether the slot has an object of this generation, whose cell is written. If so it is remembered, since a request looks at its
+     * target many times over.
+     */
+    boolean find(int slot, int generation) {
+        if (slot == foundSlot) return generation == foundGeneration;
+        long cell = writtenCell(slot);
+        if (cell == 0 || Tags.generation(Memory.getInt(cell)) != generation) return false;
+        foundSlot = slot;
+        foundGeneration = generation;
+        foundImage = imageIn(cell);
+        return true;
+    }
+
+    /** H3: whatever moves or frees an object must call this. */
+    void forgetFound() {
+        foundSlot = NO_SLOT;
+    }
+
+    /** Of these live slots of a word, those whose objects are of no later generation. */
+    long noLaterThan(int word, long slots, int generation) {
+        for (long bits = slots; bits != 0; bits &= bits - 1) {
+            int bit = Long.numberOfTrailingZeros(bits);
+            if (generationIfLive(64 * word + bit) > generation) slots &= ~(1L << bit);
+        }
+        return slots;
+    }
+
+    /** Brings in what {@link #generationIfLive} needs, for those of the references whose slots are below the end. */
+    void fetchGenerations(long[] refs, int count, int end) {
+        long sum = 0;
+        for (int i = 0; i < count; i++) {
+            int slot = Refs.slot(refs[i]);
+            if (slot < end) sum += words.get(Words.GEOMETRY, slot >>> 6);
+        }
+        for (int i = 0; i < count; i++) {
+            int slot = Refs.slot(refs[i]);
+            if (slot < end) sum += generationIfLive(slot);
+        }
+        fetched = sum;
+    }
+
     /** A free slot looks like a blank. */
     long imageOrBlank(int slot) {
+        if (slot == foundSlot) return foundImage;
         long cell = writtenCell(slot);
         return cell != 0 ? imageIn(cell) : Pages.BLANK_ADDRESS;
     }
@@ -284,6 +333,7 @@ final class Cells {
 
     /** Finds so much room for a slot that has none, and returns where its image is to be written. */
     long place(int slot, int generation, int size) {
+        forgetFound();
         long cell = cell(slot);
         words.setBits(Words.WRITTEN, slot >>> 6, 1L << slot);
         if (size != NO_ROOM && size == room(slot >>> 6)) {

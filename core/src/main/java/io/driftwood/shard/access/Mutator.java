@@ -146,7 +146,7 @@ public final class Mutator {
     }
 
     public int existing(long ref) {
-        if (!heap.contains(ref)) throw missing(ref);
+        if (!heap.find(ref)) throw missing(ref);
         return Refs.slot(ref);
     }
 

@@ -50,7 +50,7 @@ final class EffectWriter {
             Effects.Kind kind = effects.kind(i);
             long target = effects.target(i);
             // A lock keeps nothing alive, so an object that became garbage after its prepare may have gone.
-            if (kind != Effects.Kind.ACKNOWLEDGE && !heap.contains(target)) continue;
+            if (kind != Effects.Kind.ACKNOWLEDGE && !heap.find(target)) continue;
             int slot = Refs.slot(target);
             int field = effects.field(i);
             long value = effects.value(i);
