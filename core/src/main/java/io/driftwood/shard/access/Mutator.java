@@ -192,17 +192,20 @@ public final class Mutator {
 
     /** Returns a reference that is to be stored. Only this shard's can be checked: a forged one to another fails when it is followed. */
     public long storable(long ref) {
-        boolean isValid = heap.isLocal(ref)
-                ? heap.contains(ref) || heap.isLost(ref)
-                : ref == Refs.NULL || Refs.shard(ref) != Refs.DIRECTORY && !Refs.isName(ref);
+        boolean isValid = heap.isLocal(ref) ? heap.contains(ref) || heap.isLost(ref) : mayBeElsewhere(ref);
         if (!isValid) throw missing(ref);
         return ref;
     }
 
+    private static boolean mayBeElsewhere(long ref) {
+        return (Refs.shard(ref) != Refs.DIRECTORY && !Refs.isName(ref)) || ref == Refs.NULL;
+    }
+
     /** The same for each reference of a valid image. */
     public void checkStorable(byte[] image, int at) {
-        for (int field = 0, count = ObjectLayout.refs(Bytes.i64(image, at)); field < count; field++)
-            storable(Bytes.i64(image, at + ObjectLayout.refOffset(field)));
+        // The JIT prepares a loop over an int for thousands of rounds, which costs more than the few that this one has.
+        long end = at + ObjectLayout.refOffset(ObjectLayout.refs(Bytes.i64(image, at)));
+        for (long next = at + ObjectLayout.refOffset(0); next != end; next += Long.BYTES) storable(Bytes.i64(image, (int) next));
     }
 
     public static RequestFailure filledAlready(long ref) {
