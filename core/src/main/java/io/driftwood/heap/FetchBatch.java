@@ -108,6 +108,14 @@ public final class FetchBatch {
         }
     }
 
+    /** Fetches a reference field of one of the level's objects, if it has it, but not its target. */
+    public void fetchField(int index, int field) {
+        checkLayout();
+        long address = objects[Heap.below(fetched, index, "object of a batch")];
+        if (field >= 0 && field < ObjectLayout.refs(Memory.getLong(address)))
+            heap.cells().fetched += Memory.getLong(address + ObjectLayout.refOffset(field));
+    }
+
     private void checkLayout() {
         if (layoutVersion != heap.layoutVersion()) throw new HeapAccessException("a batch that is out of date");
     }
