@@ -45,9 +45,9 @@ final class Cells {
     private final Bitmap indirect = new Bitmap();
 
     // The object that was last found.
-    private int foundSlot = NO_SLOT;
+    int foundSlot = NO_SLOT;
+    long foundImage;
     private int foundGeneration;
-    private long foundImage;
 
     /** Only so that the compiler cannot drop loads that are made to fill the cache. */
     long fetched;
@@ -125,7 +125,6 @@ final class Cells {
 
     /** A free slot looks like a blank. */
     long imageOrBlank(int slot) {
-        if (slot == foundSlot) return foundImage;
         long cell = writtenCell(slot);
         return cell != 0 ? imageIn(cell) : Pages.BLANK_ADDRESS;
     }
