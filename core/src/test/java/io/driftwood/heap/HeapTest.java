@@ -80,6 +80,31 @@ class HeapTest {
     }
 
     @Test
+    void anObjectThatWasFoundIsLookedForAgainOnceItMovesOrGoes() {
+        long[] refs = new long[200_000];
+        for (int i = 0; i < refs.length; i++) refs[i] = add(8, i);
+        int slot = Refs.slot(refs[0]);
+        assertTrue(heap.find(refs[0]));
+        assertFalse(heap.find(refs[0] + 1));
+        byte[] smaller =
+                new Writer().i64(ObjectLayout.header(0, 0, 1, 0)).i64(-1).toArray();
+        heap.replace(slot, smaller, 0, smaller.length);
+        assertEquals(-1, heap.getLong(slot, 0));
+
+        assertTrue(heap.find(refs[0]));
+        heap.free(slot);
+        assertFalse(heap.find(refs[0]));
+
+        for (int i = 2; i < refs.length; i++) if (i % 64 != 1) heap.free(Refs.slot(refs[i]));
+        assertTrue(heap.find(refs[65]));
+        assertTrue(heap.wantsCompaction());
+        while (heap.wantsCompaction()) heap.compact();
+        heap.setLong(Refs.slot(refs[65]), 0, -2);
+        assertTrue(heap.find(refs[1]));
+        assertEquals(-2, heap.getLong(Refs.slot(refs[65]), 0));
+    }
+
+    @Test
     void fetchingTouchesNoFieldThatAnObjectLacks() {
         long[] refs = {add(2, 7), heap.create(), Refs.of(heap.shard(), 1000, 1)};
         byte[] before = contents(heap);

@@ -203,9 +203,8 @@ public final class Mutator {
 
     /** The same for each reference of a valid image. */
     public void checkStorable(byte[] image, int at) {
-        // The JIT prepares a loop over an int for thousands of rounds, which costs more than the few that this one has.
-        long end = at + ObjectLayout.refOffset(ObjectLayout.refs(Bytes.i64(image, at)));
-        for (long next = at + ObjectLayout.refOffset(0); next != end; next += Long.BYTES) storable(Bytes.i64(image, (int) next));
+        for (int field = 0, count = ObjectLayout.refs(Bytes.i64(image, at)); field < count; field++)
+            storable(Bytes.i64(image, at + ObjectLayout.refOffset(field)));
     }
 
     public static RequestFailure filledAlready(long ref) {
