@@ -177,6 +177,19 @@ final class Cells {
         fetched += sum;
     }
 
+    /** The same for blanks, which are used in the order in which they were leased, so that their words' records are at hand. */
+    void fetchBlanks(long[] slots, int count) {
+        int sum = 0;
+        for (int i = 0; i < count; i++) {
+            long geometry = words.get(Words.GEOMETRY, (int) slots[i] >>> 6);
+            if (geometry == 0) continue;
+            long cell = cell(geometry, (int) slots[i]);
+            int lastInt = Math.min(MAX_FETCHED_BYTES, stride(geometry)) - Integer.BYTES;
+            sum += Memory.getInt(cell) + Memory.getInt(cell + (lastInt >>> 1)) + Memory.getInt(cell + lastInt);
+        }
+        fetched += sum;
+    }
+
     /** Turns slots into {@code | cell | offset of its last int: 7 | is written: 1 |}, where the offset's lowest bit is left out. */
     private void findCells(long[] each, int count) {
         long sum = 0;

@@ -71,7 +71,7 @@ public final class FetchBatch {
         for (int i = 0; i < followed; i++) add(fields[i], nextNotes[i]);
         arrived = followed;
         followed = 0;
-        if (cellCount > 0) heap.cells().fetchCells(cells, cellCount);
+        if (cellCount > 0) heap.cells().fetchBlanks(cells, cellCount);
         cellCount = 0;
         if (added > 0) heap.cells().locate(objects, added);
         fetched = added;
@@ -106,6 +106,14 @@ public final class FetchBatch {
             fields[followed] = address + ObjectLayout.refOffset(field);
             nextNotes[followed++] = note;
         }
+    }
+
+    /** Fetches a reference field of one of the level's objects, if it has it, but not its target. */
+    public void fetchField(int index, int field) {
+        checkLayout();
+        long address = objects[Heap.below(fetched, index, "object of a batch")];
+        if (field >= 0 && field < ObjectLayout.refs(Memory.getLong(address)))
+            heap.cells().fetched += Memory.getLong(address + ObjectLayout.refOffset(field));
     }
 
     private void checkLayout() {

@@ -10,10 +10,11 @@ final class WordSet {
     private final BitSet summary = new BitSet();
 
     void set(int word, boolean isMember) {
-        if (members.get(word) == isMember) return;
-        if (isMember) members.set(word);
-        else members.clear(word);
-        summary.set(word >>> 6, members.word(word >>> 6) != 0);
+        long before = members.word(word >>> 6);
+        long after = isMember ? before | (1L << word) : before & ~(1L << word);
+        if (after == before) return;
+        members.setWord(word >>> 6, after);
+        if (before == 0 || after == 0) summary.set(word >>> 6, after != 0);
     }
 
     /** Or -1 if it is empty. */
