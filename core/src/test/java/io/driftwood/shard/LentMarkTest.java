@@ -150,4 +150,22 @@ class LentMarkTest {
             scene.markStray();
         });
     }
+
+    @Test
+    void howeverLateItGoesOn() {
+        boolean isOver = false;
+        for (int steps = 0; !isOver; steps++) {
+            try (Scene scene = new Scene()) {
+                while (scene.rig.offloaded.isEmpty()) scene.turn();
+                Runnable late = scene.rig.offloaded.remove();
+                scene.beginCycle();
+                scene.markStray();
+                for (int i = 0; i < steps; i++) scene.step();
+                isOver = scene.rig.poll().passive();
+                late.run();
+                while (!scene.rig.offloaded.isEmpty()) scene.rig.offloaded.remove().run();
+                scene.finishCycle();
+            }
+        }
+    }
 }
