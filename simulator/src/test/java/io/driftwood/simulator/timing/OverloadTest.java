@@ -44,7 +44,7 @@ class OverloadTest {
     /** The rates above are the highest with a short p99. These are about the most that gets done, however late. */
     @Test
     void nodesThatAreOfferedTwiceTheirLimitKeepToIt() {
-        survivesTwice(6000, 16_000, new TimedCluster(4, 2, 4096, SLOW_NODES, 1));
+        survivesTwice(6000, 18_000, new TimedCluster(4, 2, 4096, SLOW_NODES, 1));
     }
 
     @Test
@@ -54,7 +54,7 @@ class OverloadTest {
 
     @Test
     void soDoManyPlannersOnManyNodesAtTwiceTheirLimit() {
-        survivesTwice(5000, 15_000, new TimedCluster(12, 8, 1024, MANY_SLOW_NODES, 1));
+        survivesTwice(5000, 16_000, new TimedCluster(12, 8, 1024, MANY_SLOW_NODES, 1));
     }
 
     private static void survivesTwice(int usualPerS, int highestPerS, TimedCluster timed) {
