@@ -56,6 +56,9 @@ final class ProposalBatcher implements GcLog {
     /** Entries that are closed and wait for the log to take them. */
     private final ArrayDeque<Writer> closed = new ArrayDeque<>();
 
+    /** One for each entry that has been proposed and not applied, which may be applied from there. */
+    private final ArrayDeque<Writer> inFlight = new ArrayDeque<>();
+
     private final ArrayDeque<Writer> spare = new ArrayDeque<>();
     private int closedBytes;
     private Writer entry = newEntry();
@@ -106,13 +109,19 @@ final class ProposalBatcher implements GcLog {
             return null;
         }
         if (!isEmpty() && entry.length() + bytes > TARGET_BYTES && !flush()) {
-            closed.add(entry);
             closedBytes += entry.length();
-            entry = spare.isEmpty() ? newEntry() : spare.pop();
+            closed.add(takeOpen());
         }
         check(entry.length() + RECORD_HEADER_BYTES + bytes <= Group.MAX_ENTRY_BYTES, "a record fits in an entry");
         recordAt = entry.code(kind).beginLength();
         return entry;
+    }
+
+    /** Begins another entry, and returns the one that was open. */
+    private Writer takeOpen() {
+        Writer taken = entry;
+        entry = spare.isEmpty() ? newEntry() : spare.pop();
+        return taken;
     }
 
     private boolean isTooSlowFor(Priority priority) {
@@ -177,20 +186,16 @@ final class ProposalBatcher implements GcLog {
             Writer next = closed.remove();
             closedBytes -= next.length();
             propose(next);
-            if (spare.size() < MAX_SPARE_ENTRIES && next.array().length <= 2 * TARGET_BYTES)
-                spare.push(next.truncate(HEADER_BYTES));
         }
-        if (closed.isEmpty() && !isEmpty() && group.canPropose() && group.hasRoomFor(entry.length())) {
-            propose(entry);
-            entry = entry.array().length > 4 * TARGET_BYTES ? newEntry() : entry.truncate(HEADER_BYTES);
-        }
+        if (closed.isEmpty() && !isEmpty() && group.canPropose() && group.hasRoomFor(entry.length()))
+            propose(takeOpen());
         account();
         return closed.isEmpty() && isEmpty();
     }
 
     /** Proposes an entry for the sake of its header, unless one is on its way already. */
     void proposeClock() {
-        if (flush() && applied == proposed && group.canPropose()) propose(entry);
+        if (flush() && applied == proposed && group.canPropose()) propose(takeOpen());
     }
 
     @Override
@@ -206,7 +211,11 @@ final class ProposalBatcher implements GcLog {
         Bytes.putI64(bytes, 1, nowMs);
         Bytes.putI64(bytes, 9, limitBytes());
         timer.proposed(loop.nanoTime());
-        group.propose(bytes, next.length());
+        // M1: one that is far larger than usual is not held while it is in flight.
+        boolean isLent = bytes.length <= 2 * TARGET_BYTES;
+        if (isLent) group.proposeAndLend(bytes, next.length());
+        else group.propose(bytes, next.length());
+        inFlight.add(isLent ? next : newEntry());
         proposed++;
     }
 
@@ -232,6 +241,8 @@ final class ProposalBatcher implements GcLog {
         timer.applied(loop.nanoTime());
         while (!waiters.isEmpty() && waiters.getFirst().entry() <= applied)
             waiters.remove().task().run();
+        Writer done = inFlight.remove();
+        if (spare.size() < MAX_SPARE_ENTRIES) spare.push(done.truncate(HEADER_BYTES));
     }
 
     @Override

@@ -55,6 +55,11 @@ public interface Group {
      */
     void propose(byte[] entry, int length);
 
+    /** The same, for a caller that leaves the bytes as they are until it has applied them or stopped leading. That is quicker to apply. */
+    default void proposeAndLend(byte[] entry, int length) {
+        propose(entry, length);
+    }
+
     /**
      * Runs the task once a majority has confirmed this leader in a round begun after this call (R2). Tasks run in
      * order, never within this call, and are dropped if leadership is lost first.
