@@ -67,6 +67,9 @@ final class AsyncApplier {
     /** Set as a slice ends, which the loop may hear of much later, or never if the node is stopping. */
     private volatile boolean isSliceOver;
 
+    /** The other thread takes no more steps, since the machine may have a successor by then. */
+    private volatile boolean isAbandoned;
+
     AsyncApplier(Loop loop, EntryCache cache, StateMachine machine, BooleanSupplier mustWait) {
         this.cache = cache;
         loan = cache.newLoan();
@@ -150,6 +153,7 @@ final class AsyncApplier {
     }
 
     private boolean giveStep() {
+        if (isAbandoned) return false;
         long deadlineNs = loop.nanoTime() + STEP_NS;
         while (taken < count && taker.take(packer.unpack(pieces.get(taken)), deadlineNs)) taken++;
         if (taken == count) afterwards.run();
@@ -160,6 +164,7 @@ final class AsyncApplier {
 
     /** Freeing the machine's memory under the other thread would crash the process. */
     void closeMachine() {
+        isAbandoned = true;
         state = isApplying() && !isSliceOver ? State.CLOSING : State.CLOSED;
         if (state == State.CLOSING) return;
         loan.end();

@@ -84,7 +84,7 @@ class AsyncApplierTest implements Loop {
         if (sliceIsOver) steps.remove().run();
         slow.closeMachine();
         while (!steps.isEmpty()) steps.remove().run();
-        assertEquals(List.of("slow", "closed"), events);
+        assertEquals(sliceIsOver ? List.of("slow", "closed") : List.of("closed"), events);
         assertTrue(overwritesCache());
     }
 
