@@ -1,0 +1,43 @@
+# How cheap a packet can be
+
+**Decision.** Programs keep the JDK's TLS, packets keep going through Netty, and the simulator keeps its prices. A plain packet is within a quarter of what C pays, so **packets were not made cheaper.**
+
+**The problem.** A packet each way seemed to cost us 12 to 14 µs, and 21 to 42 with TLS, where C took 4.5. At 400 nodes packets are over half of a node's time.
+
+**The wrong guess** was that figure for C. It had both ends on one thread, so no socket's memory ever moved between cores, and nobody was woken. `tools/trial/packets.c`, in `489ca638`, does what `LoopPrices` does.
+In our own profile about three quarters of a plain packet is the kernel's.
+
+Three runs on a quiet EPYC of 32 cores, with the variants side by side. Times are µs of one loop, to receive a packet of 300 bytes and send one.
+
+| 64 links | the node | the program |
+|---|---|---|
+| C, once warm | 7.1, 7.6, 7.2 | 7.8, 8.3, 8.0 |
+| plain, with Netty's pool of buffers | 9.6, 9.2, 10.2 | 10.4, 9.9, 10.8 |
+| **plain, with [kept buffers](cheaper-turns.md)** | 9.4, 9.8, 8.9 | 10.1, 10.5, 9.7 |
+| **TLS: BoringSSL on the node, the JDK's in the program** | 13.1, 12.1, 14.4 | 15.6, 14.1, 17.1 |
+| TLS: BoringSSL on both | 13.1, 13.7, 14.3 | 14.6, 14.8, 15.4 |
+
+With one link, where each packet has a sleep to itself, the node took 14 to 24 in C, 18 to 49 plain, and 55 to 60 with TLS.
+
+## BoringSSL in programs
+
+It saves under 1 µs of 15, which is within the spread. In profiles of planners at 30,000 replans a second each, one run each on a shared machine, TLS was 14% of the loop with the JDK's and 9% with BoringSSL.
+For that, the client's jar would need a native library for every system, or a second path for those without. Not taken.
+
+On a node about half of TLS's time is in Netty's engine and handler, and a fifth is the cipher. Giving the handler kept buffers might save 1 µs. Not built.
+
+## `--tls` against plain
+
+Two clusters of four nodes ran side by side, with their logs in memory, three times, and changed places once. These are thousands done a second, as the mean of steps that offered 380, 460 and 540.
+
+| | | | |
+|---|--:|--:|--:|
+| plain | 304 | 345 | 320 |
+| `--tls` | 314 | 315 | 291 |
+
+So it does about 0.91 of the plain rate in an overload. In the first run the JIT was at work throughout. **The best rate within 10 ms was not searched for,** and may compare worse: at 300,000, in the other two runs, plain kept up with a median of 12 to 14 ms, and TLS just fell behind.
+
+## The simulator's prices
+
+It charges 10 µs at each end of a packet, and 5 for TLS. With 64 busy links we measured half of each. But among 400 nodes a turn has only a few packets, on cold sockets, and there the prices hold: a packet each way with TLS, a turn and a sleep come to 60 µs, against
+the 55 to 60 above. They were also [fitted to a real node](dear-packets.md). To halve them would flatter every simulated figure, with no change in the product.
