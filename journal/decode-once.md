@@ -83,7 +83,7 @@ Shares of applying, on leader and follower together, from six profiles of the fi
 | leasing blanks | 5% |
 
 **Columns would not give 35%.** They would save the second parse of each image, which is 2 to 3%, and part of the 7% in guards and edits, and would have to be written and read back.
-What remains is spread over each new object, so the next steps are these:
+What remains is spread over each new object, so the next steps are these. [applying-a-replan.md](applying-a-replan.md) has what came of the first two.
 
 1. Find out why the first store to a cell waits, though the cell has been fetched. I suspect page faults: `ReplanCost` has no huge pages, as a node has, so this may be the harness's own.
 2. Fill a commit's blanks a word at a time. They ascend, so most share a record, a tally and one call of `beforeChange`. The first pass could check them by one mask too.

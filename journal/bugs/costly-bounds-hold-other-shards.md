@@ -12,6 +12,6 @@
 
 **What it leaves.** A failing batch of 32,768 new channels, and the search of all arrivals for each migration, cost what they did.
 
-**Tests.** `ChargedWorkTest` and `SortedLongsTest`. The script passes, once its own client says version 10 in its hello.
+**Tests.** `ChargedWorkTest` and `LongHeapsTest`, since [the sets became heaps](../lock-table.md). The script passes, once its own client says version 10 in its hello.
 
 **Cost.** A new limit on a batch. Once a frame has changed 8,192 rows, its other requests are sent again.
