@@ -178,6 +178,7 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | [Prelinking](prelinking.md) | Turn lambdas into classes at build time | Nine of ten slow turns had loaded a class; afterwards none had |
 | [ZGC's entry barriers](entry-barriers.md) | Collect the Java heap less often, and read round a slow follower | One function took 1.5 ms after each phase; collections halved |
 | [Seeing what goes wrong at scale](seeing-scale.md) | Count relayed routes and waits in line, and give the simulator stalls | The collapse at 400 nodes could only be guessed at |
+| [Cheaper indexes](cheaper-indexes.md) | Entries that hold only keys, and edits that guess their leaves | An indexed replan takes 5.4 requests and not 14.3, and half as many again commit |
 | [Spreading a map over new shards](spreading-maps.md) | Count leaves by shard, and copy the surplus, one transaction for each | New shards went from 0.14% of the requests to 42% |
 | [Three cliffs in collections](cliffs-in-collections.md) | A bulk put in a series of transactions, scans that report empty leaves, and handles that go with the root | Each needed only plain use to show |
 | [The planning service in the bench](planning-bench.md) | One load and one audit, for Driftwood and Valkey, with `4171a986` as the baseline | A service written from the manual committed a tenth of what the benchmark did |

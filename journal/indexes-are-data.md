@@ -27,7 +27,7 @@ Users lose lambdas, and keys through a `Codec`. A computed key becomes a compone
 
 - The first plan was the bare path. But `@HeapName` allows dots, so `from a.b` already means a component. No name has a colon.
 - The last release takes any text that does not begin with `?` for a component, misses it, and so refuses every write. This release refuses a form that it does not know, and neither searches nor replaces it.
-- `values` is the only form so far: an entry points to the map's value. Entries that hold only keys are next, as `keys:`. They need only that word, since older writers refuse it, and `values` indexes stay valid. If they ship in the same release, a legacy index is rebuilt once, straight into that form.
+- `values` is the only form so far: an entry points to the map's value. [Entries that hold only keys](cheaper-indexes.md) came next, as `keys:`. They need only that word, since older writers refuse it, and `values` indexes stay valid. If they ship in the same release, a legacy index is rebuilt once, straight into that form.
 
 ## The upgrade
 

@@ -49,4 +49,4 @@ The first change saves half a request, and **its gain in commits is within the n
 
 ## What the simulator catches
 
-It catches `mismatch-believed` at seed 5, and `expectation-not-checked` at seed 24. A third bug left out the guards of a key's look-up, so that the key could change just before the commit. **It survived 300 seeds,** so no test is known to cover that window, and the patch was not kept.
+It catches `mismatch-believed` at seed 5, and `expectation-not-checked` at seed 24. A third bug left out the guards of a key's look-up, so that the key could change just before the commit. **It survived 300 seeds,** until the simulator was given [runs that expect all the time](cheaper-indexes.md#what-the-simulator-catches).
