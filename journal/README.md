@@ -16,6 +16,8 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | [Marks in the log](marks-in-the-log.md) | Replicate marks, so that a failover does not lose the cycle | It costs nothing measurable: cycles of 0.90 to 0.96 s, against 0.94 to 1.00 |
 | [Churn](churn.md) | Log a mark's progress and its result, and let one full cycle wait for programs that keep dying | A scale model's heap was full in 258 s, and now lasts half an hour |
 | [A cheaper mark](cheap-marks.md) | Trace in the order of slots, and take arriving marks by slot | 56 ns an object, against about 110. Letting the loop sleep in a trace gained nothing |
+| [The mark off the loop](lent-marks.md) | The loop copies edges, and lends them with the mark bits to the second thread | The loop does about half of the mark's work. The disk's stalls hid what that does for the tail |
+| [Waiting cycles](waiting-cycles.md) | Wait for a silent shard where outages come and go, and end a mark across changes of leader | 3 to 9 full cycles in 400 s, against none. The fullest shard was 78 to 99%, so the target of 85 is missed |
 | [The ration of short batches](rationed-marks.md) | 2,000 a second from each leader, in a cluster of any size | An idle cycle on 1,000 simulated nodes takes 0.9 s, against 10 |
 | [Gathered reports](gathered-reports.md) | In a large cluster one shard of each group logs a program's marks for the rest, and the coordinator names the leaders' terms | Reports' packets fall from 1.6 for a replan to 0.12, simulated |
 | [Deep graphs](deep-graphs.md) | Probe between sampled waypoints, and follow the shortcuts at one shard | A cycle beside a chain of a million went from 364 s to 5.2 |
