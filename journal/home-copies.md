@@ -91,6 +91,9 @@ The planners' one loop is full in the burst, with copies or without. 400 nodes w
 
 I had expected stores to the index to be free, since nothing waits for them. But a store that misses holds up all those behind it, and the next thing that a commit does is to copy images.
 
+On real nodes these steps are **not shown to gain anything.** Their one comparison shared its disk with [another bench](lock-wakes.md#measured), and its runs differ among themselves by more than the commits do. With 420,000 offered,
+296,644, 394,403 and 265,672 a second were done before, and 333,069, 330,830 and 327,575 after. The aim of 1.4 µs for a replan's reads was not measured, and by `ReplanCost` is missed.
+
 ## What is left
 
 The profile of a read is flat now. Fetching ahead takes 43% and the walk 40%, and both go over the same path and look in the same buckets. One pass that gathered addresses by level, and then wrote the reply from them, would spare the second look at each object, which is about a seventh.

@@ -39,6 +39,29 @@ No variant wins more replans. They differ in how soon the losers hear.
 - **Posting with the decision gained nothing.** I had expected a read of two steps in place of four, from [the home's copies](home-copies.md). But the legs are mutable, and are read at their shards anyway, and each posted object passes through two logs.
   It was a switch in a throwaway build, and was not committed.
 
+## Measured
+
+Both changes together, against their parent, in turn on a separate machine of 32 cores: four nodes on 8 cores, and 250,000 orders. A plain bench ran on the other half of the machine, to time [the copies](home-copies.md) in the same run.
+**That was a mistake, since the two shared a disk,** and no step met 10 ms with either commit. A \* marks a step in which the disk stalled for over 15 ms.
+
+```sh
+./driftwood bench --plain --orders-per-node 500 --node-cores 0-7 --planner-cores 8-15 --rate 100 --warm-up 0 --seconds 1 \
+    --step bookings,rate=30000,orders=250000,warm-up=15,seconds=4    # and then 50,000 and 75,000, each with warm-up=2
+```
+
+| offered | p99 before, ms | after | won before | after |
+|---|---|---|---|---|
+| 30,000 | 41, 203\*, 42 | 168\*, 17, 36 | 21,710; 18,380\*; 21,667 | 17,915\*; 21,259; 20,384 |
+| 50,000 | 63, 397\*, 301\* | 31, 231\*, 32 | 32,600; 29,031\*; 31,835\* | 32,835; 24,259\*; 32,126 |
+| 75,000 | 74, 42, 239\* | 31, 24, 33 | 46,222; 49,237; 41,098\* | 47,544; 48,602; 46,374 |
+
+So the p99 is about halved, and as many commit as before. **The aim of 50,000 commits a second within 10 ms is missed.** The best that was seen within 10 ms is the 22,800 of the variants' third row, and 39,000 took 13 to 15 ms. No search was run.
+Three other runs on a shared machine, two of them beside the whole test suite and one under a profiler, had a p99 of 22 ms or more at every rate.
+
+At 60,000 offered, a node's loop spends 26% applying, 14% on reads, and about a fifth polling for input. No method of the locks or the outbox takes over 4%. What remains is two synced rounds in a row, and a third before the next replan can read.
+
+With 256 callers on one counter, a real cluster now commits 0.93 of its best rate, and refuses none. That was run once, and not on the parent, so it may owe nothing to these changes.
+
 ## What this does not help
 
 `transact` and `map update` in `./driftwood calls` take no locks: each is one write at one shard. Their 256 callers pick keys by Zipf 0.99, so a tenth of the calls want one key, and each of those needs a read and a synced commit
