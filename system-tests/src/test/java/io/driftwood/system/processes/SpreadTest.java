@@ -35,7 +35,8 @@ class SpreadTest extends ClusterCase {
     void newShardsTakeTheirShareOfMapsThatAreInUse() {
         start(plan(3)).awaitSettled(PATIENCE);
         Commands driftwood = new Commands(directory());
-        Driftwood heap = connect();
+        Driftwood heap = closing(
+                Driftwood.connect(cluster().options().connectTimeout(PATIENCE).deadline(PATIENCE)));
         Schema schema = Schema.declare(heap, Order.class, Counter.class);
         TypedScope scope = schema.in(heap.scope(PATIENCE));
         HeapMap.open(schema, "orders", Integer.class, Order.class)
@@ -48,7 +49,9 @@ class SpreadTest extends ClusterCase {
         cluster().addNode();
         cluster().awaitSettled(PATIENCE);
         await("the program to hear of the new shards", () -> shardsOf(heap).size() > old.size());
-        driftwood.succeeds("status --dir cluster", "little or none of the map 'orders'. Run `driftwood spread`");
+        // A status leaves the advice out if it can't look at the maps at once.
+        String advice = "little or none of the map 'orders'. Run `driftwood spread`";
+        await("the advice", () -> driftwood.succeeds("status --dir cluster").contains(advice));
         driftwood.fails("spread --dir cluster orders plain", "the root 'plain' is not a map");
 
         AtomicBoolean isOver = new AtomicBoolean();
