@@ -200,6 +200,7 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | [Collections under the simulator](simulated-collections.md) | Run blocking callers on threads, one at a time, and judge all their calls against one model | It catches all 12 planted bugs, and found three real ones |
 | [Loose ends of the new contracts](loose-ends.md) | Record the failures that had no bug's file, and what became of each | Many are still not traced |
 | [Reviewing the checks](reviewing-the-checks.md) | Have someone else read each changed check, and put lost strictness back | 3 of 12 were too wide; 104 scripted bugs are caught |
+| [Checking the new hot path](checking-the-new-hot-path.md) | Check the rewrite independently, by records under faults, by reading, and by its changed tests | 3.4 million calls lost nothing; a cycle could hang, and three checks had become weaker |
 | [A second reading](second-reading.md) | Have someone else read the tests that the fixes changed | 2 of 9 are looser in part |
 | [Torture](torture.md) | Judge real processes from outside, in rounds, with an exact check | 300,000 calls are checked in seconds; 12 planted bugs are caught |
 | [What torture could not see](torture-blind-spots.md) | Add I/O errors, a hostile client and a tight heap; an inconclusive timing is not a pass | 12 of 13 new faults convict code that had passed an hour |
