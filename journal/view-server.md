@@ -60,3 +60,31 @@ One thread scanned 400,000 of the planning service's orders, in a view of 195 MB
 | The third to the sixth | 191 to 217 | 235 to 269 |
 
 To map the files would save the two system calls of a miss. It was not tried, since a file that is cut short would then be a signal, and not an exception.
+
+## Beside a load
+
+The aims were set beside 100,000 replans a second on 7 million objects. `bench/ViewsBench.java` ran six times on a machine of 32 cores, with two clusters of four nodes at once. One ran `none` and `one` in turn, for 60 s, with the views on the nodes' disk.
+The other ran `jobs` on a tmpfs, with 200,000 of the planning service's orders besides. The build also synced a view's files every 2 MiB, which the product does not.
+
+**Five of the six runs were starved:** the machine's cores waited 420 to 1,150 s for their host, and the bench's p99 was 89 to 158 ms with no view at all. To load both halves at once was a mistake. The sixth waited 44 s.
+
+| | aim | the sixth run | the other five | |
+|---|---|--:|--:|---|
+| A view of 600 to 830 MB is ready in, s | 20 | 18.1 to 21.6 | 16.6 to 48.2 | missed, narrowly at best |
+| Writers' p99 with one view in 60 s, ms | | 7.0 | 31, and one run that missed 147,195 replans | **not known**, for want of a quiet run without a view |
+| A scan of the bench's list, thousands a second | 250 | 358 | 263 and 322 | met |
+| A report over the map, with a new client, likewise | 250 | 154 | 59 to 121 | missed |
+| `changes`, thousands of keys a second | 100 | 380 | 143 to 269 | met. Two runs compared a view with itself, and are left out |
+| `restore` by 32 threads, keys a second | 1,000 | 2,239 | 521 to 1,143 | met, but for two starved runs |
+| Reports that add up | 20 of 20 | 2 of 2 | 9 of 9 | five of them were taken through a node's death |
+
+In the sixth run each second's p99 was 6 to 9 ms while the view was being copied, and mostly 4 to 6 otherwise. No run lasted ten minutes. The bench's audit found nothing wrong in any.
+In an embedded cluster with 20,000 orders and 1,500 replans a second, 20 reports of 20 added up, through two nodes' deaths.
+
+The time to be ready is mostly the copy, which reads 128 KiB of a shard at a time, with a pause after each. That came to about 18 MB a second for each shard in the large view below. Several reads in flight should shorten it, at some cost to the writers.
+
+**A sync at the end may stall nodes that share the disk.** In one run on a shared machine, p99 was over 600 ms in just the two seconds in which a view of 650 MB was finished. To sync as the files grow is the likely cure.
+The runs above had it, and showed no such peak in the two that were not swamped, but the two ways have not been compared.
+
+**The largest that was served** was two views of 3.65 GB, each with a map of 20 million entries, from three idle nodes. All shared four cores of a shared machine, and the files were on a tmpfs. Each view was ready in 66 s.
+A scan gave 629,000 entries a second, and `changes` compared 1.4 million keys a second. The server's process reached 1.9 GB, with no limit on its Java heap. How much of that was garbage is not known.
