@@ -11,6 +11,8 @@ Stalls of 200 and 900 ms, and a start from idle at either rate, refused nothing.
 
 **Fix.** In a queue that has gone 300 ms with no answer, the rule for a steep overload goes by how long calls have really waited. The first try took 400 ms for a stall, and missed one that was barely so long.
 
-**Test.** `SlowClusterTest.norAreTheCallsThatGatherWhileEveryDiskStalls`, in which 1,244 calls were refused before.
+That still missed a stall during which any read was answered, which is nearly every real one. The test had one read a second, and passed by luck until the simulator's schedule changed. So each lane now notes its own silence too.
+
+**Test.** `SlowClusterTest.norAreTheCallsThatGatherWhileEveryDiskStalls`, in which 1,244 calls were refused before; and `norWhileReadsGoOnThroughTheStall`, in which 235 were.
 
 **Cost.** An overload that begins with a stall may be refused later. No format changes.

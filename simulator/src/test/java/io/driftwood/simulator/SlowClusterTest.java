@@ -137,6 +137,20 @@ class SlowClusterTest {
         }
     }
 
+    /** Reads need no disk, so the program is never without answers. */
+    @Test
+    void norWhileReadsGoOnThroughTheStall() {
+        try (var scene = new ContentionScene(CELLS, 200 * US, 1)) {
+            slowDisks(scene, 1);
+            List<Calls> all = probe(scene, 500, 3000);
+            slowDisks(scene, 500);
+            scene.world.runFor(10 * MS);
+            slowDisks(scene, 1);
+            scene.runFor(1);
+            assertEquals(0, failed(all), all::toString);
+        }
+    }
+
     private static Calls writes(ContentionScene scene, int valueBytes, int deadlineSeconds) {
         scene.world.allowEvents(Long.MAX_VALUE);
         AsyncScope heap =

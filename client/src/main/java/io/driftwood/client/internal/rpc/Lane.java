@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * always may when nothing is in flight.
  */
 final class Lane {
+    /** A queue has stalled if nothing is answered for so long. That is known before a shedder's patience ends. */
+    static final long STALL_NS = 300 * MS;
+
     static final int FRAME_REQUESTS = 512;
 
     private static final int FRAME_BYTES = 64 << 10;
@@ -63,6 +66,11 @@ final class Lane {
     private Bottleneck bottleneck = Bottleneck.NONE;
     private long grantNumber;
     private long answeredNs;
+
+    // Whether it has ever been answered after a stall, and when last.
+    private boolean hasStalled;
+    private long resumedNs;
+
     private long stalledNs;
     private long roundTripNs;
     private long untoldRoundTripNs;
@@ -203,6 +211,10 @@ final class Lane {
     }
 
     void answered(RequestFrame frame, ReplyHeader header, int resultBytes, long nowNs) {
+        if (Math.min(nowNs - answeredNs, nowNs - frame.sentNs) > STALL_NS) {
+            hasStalled = true;
+            resumedNs = nowNs;
+        }
         answeredNs = nowNs;
         // Karn's algorithm: the reply to a frame that was repeated may be to any of the sendings.
         if (frame.sendings == 1) untoldRoundTripNs = roundTripNs = nowNs - frame.sentNs;
@@ -241,6 +253,11 @@ final class Lane {
     long newWorkWaitNs(long nowNs) {
         Request oldest = !ready.isEmpty() && ready.element().isNewWork ? ready.peek() : waiting.peek();
         return oldest == null ? 0 : waitNs(oldest, nowNs);
+    }
+
+    /** A3: whether a long silence has ended since then. Other lanes may have been answered meanwhile, as reads are while a disk stalls. */
+    boolean hasResumedSince(long thenNs) {
+        return hasStalled && resumedNs - thenNs >= 0;
     }
 
     /** How long the queue would take to empty, by Little's law. */

@@ -23,9 +23,6 @@ final class LoadShedder {
     /** Nor before one part in so many of a call's time, which is longer only for a deadline beyond the default. */
     private static final int PATIENCE_PARTS = 13;
 
-    /** A queue has stalled if nothing is answered for so long. That is known before its patience ends. */
-    private static final long STALL_NS = 300 * MS;
-
     /** An overload is over when nothing has been refused for so long. */
     private static final long CALM_NS = 2000 * MS;
 
@@ -97,7 +94,7 @@ final class LoadShedder {
         if (isShedding(nowNs)) return;
         if (resolved != reviewedResolved) progressNs = nowNs;
         reviewedResolved = resolved;
-        hasStalled |= nowNs - progressNs > STALL_NS;
+        hasStalled |= nowNs - progressNs > Lane.STALL_NS;
         if (state != State.QUEUEING || requests > mostRequests) {
             mostRequests = requests;
             grewNs = nowNs;
@@ -148,7 +145,7 @@ final class LoadShedder {
         if (nowNs - grewNs > PATIENCE_NS) return false;
         if (requests > 2 * burstRequests && waitedNs > timeLeftNs / GROWN_PARTS) return true;
         // The round trip that ends a stall says nothing of how fast the queue will empty.
-        if (hasStalled) expectedNs = waitedNs;
+        if (hasStalled || lane.hasResumedSince(sinceNs)) expectedNs = waitedNs;
         // A steep overload can't be given so long, or what it let in meanwhile would reach its deadline.
         return 2 * requests > 3 * firstRequests
                 && (3.0 * requests > bestRate(nowNs) * timeLeftNs || 2 * expectedNs > timeLeftNs);
