@@ -163,7 +163,8 @@ class LentMarkTest {
                 for (int i = 0; i < steps; i++) scene.step();
                 isOver = scene.rig.poll().passive();
                 late.run();
-                while (!scene.rig.offloaded.isEmpty()) scene.rig.offloaded.remove().run();
+                while (!scene.rig.offloaded.isEmpty())
+                    scene.rig.offloaded.remove().run();
                 scene.finishCycle();
             }
         }
