@@ -111,6 +111,29 @@ class MapViewsTest {
         }
     }
 
+    sealed interface Service {}
+
+    record Line(List<Handle<Ship>> ships) implements Service {}
+
+    @Test
+    void anEqualListOfHandlesIsNoChangeInAMapOfSeveralRecords() {
+        Schema services = Schema.declare(heap, Service.class);
+        try (TypedScope scope = services.scope();
+                var map = HeapMap.open(services, "services", Integer.class, Service.class)) {
+            Line line = new Line(List.of(scope.allocate(Ship.class, new Ship("Alder", 0))));
+            map.putAll(scope, Map.of(1, line, 2, line));
+            try (HeapView then = views.take()) {
+                map.put(scope, 1, new Line(line.ships()));
+                map.put(scope, 2, new Line(List.of(scope.allocate(Ship.class, new Ship("Alder", 0)))));
+                try (HeapView now = views.take()) {
+                    List<Integer> changed = new ArrayList<>();
+                    map.changes(then, now, change -> changed.add(change.key()));
+                    assertEquals(List.of(2), changed);
+                }
+            }
+        }
+    }
+
     private interface Edit<V> {
         void make(TypedScope scope, Map<Integer, V> model);
     }

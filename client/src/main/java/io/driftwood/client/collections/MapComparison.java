@@ -1,6 +1,7 @@
 package io.driftwood.client.collections;
 
 import io.driftwood.client.BadArgumentException;
+import io.driftwood.client.Ref;
 import io.driftwood.client.View;
 import io.driftwood.client.typed.TypedScope;
 import java.util.ArrayList;
@@ -101,8 +102,8 @@ final class MapComparison<K, V> {
         after.letGoOfValues();
     }
 
-    /** A record's lists are objects of their own, which a read of it follows. */
-    private static boolean haveSameFields(View one, View other) {
+    /** A record's lists are objects of their own, so two that differ in id may be equal. */
+    private boolean haveSameFields(View one, View other) {
         if (one.type() != other.type()
                 || one.refCount() != other.refCount()
                 || one.longCount() != other.longCount()
@@ -113,8 +114,8 @@ final class MapComparison<K, V> {
             if (!one.getBuffer(field).equals(other.getBuffer(field))) return false;
         for (int field = 0; field < one.refCount(); field++) {
             if (one.getId(field) == other.getId(field)) continue;
-            View list = one.hasFollowed(field) ? one.follow(field) : null;
-            View otherList = other.hasFollowed(field) ? other.follow(field) : null;
+            View list = before.listIn(one, field);
+            View otherList = list == null ? null : after.listIn(other, field);
             if (list == null || otherList == null || !haveSameFields(list, otherList)) return false;
         }
         return true;
@@ -175,6 +176,14 @@ final class MapComparison<K, V> {
         @Nullable
         V decode(@Nullable View value) {
             return value == null ? null : values.snapshot(value, map.type()).value();
+        }
+
+        /** Null unless the field has a list. A read follows none if the map's values may be of several records. */
+        @Nullable
+        View listIn(View value, int field) {
+            if (value.hasFollowed(field)) return value.follow(field);
+            Ref list = map.schema().isListField(value, field) ? value.getRef(field) : null;
+            return list == null ? null : values.raw().read(list);
         }
 
         void letGoOfValues() {

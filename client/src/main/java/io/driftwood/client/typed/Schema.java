@@ -206,6 +206,12 @@ public final class Schema {
         };
     }
 
+    /** For collections: whether this reference field of a record is for one of its lists, and not for a handle. */
+    public boolean isListField(View record, int field) {
+        for (int list : listFields(record)) if (list == field) return true;
+        return false;
+    }
+
     /** None, for an object of a type that is not declared here. */
     int[] listFields(View view) {
         RecordLayout layout = layoutOf(view);
