@@ -39,6 +39,8 @@ class GcCoordinatorTest implements DirectoryView {
     private int justHeard;
     private boolean isShardSilent;
     private boolean fallsSilentInMark;
+    private boolean hasSecondShard;
+    private Phase secondPhase = Phase.SWEPT;
 
     GcCoordinatorTest() {
         int[] nodes = {1};
@@ -46,8 +48,10 @@ class GcCoordinatorTest implements DirectoryView {
             throw new AssertionError("there is no other node");
         });
         var shard = new ClusterMap.ShardEntry(1, nodes, true, 1 << 30);
-        routes.update(new ClusterMap(1, 1, List.of(), nodes, List.of(shard), 1));
-        tree = new BroadcastTree(1, loop, routes, CollectorSettings.DEFAULT, _ -> this::obey);
+        var second = new ClusterMap.ShardEntry(2, nodes, true, 1 << 30);
+        routes.update(new ClusterMap(1, 1, List.of(), nodes, List.of(shard, second), 1));
+        tree = new BroadcastTree(
+                1, loop, routes, CollectorSettings.DEFAULT, id -> id == 1 ? this::obey : this::obeySlowlyAndStayActive);
         coordinator = new GcCoordinator(this, tree, loop, CollectorSettings.DEFAULT);
     }
 
@@ -136,6 +140,25 @@ class GcCoordinatorTest implements DirectoryView {
         assertFalse(completedInFull.contains(waiting));
     }
 
+    @Test
+    void aShardThatGivesUpIsNoticedWhileOnlyTheActiveOnesAreAsked() {
+        programs = ExpiredPrograms.NONE;
+        hasSecondShard = true;
+        while (!coordinator.status().phase().equals("MARK")) run(1);
+        run(2);
+        long stuck = cycle;
+        phase = Phase.GAVE_UP;
+        run(30);
+        assertTrue(cycle > stuck, "G18: the other waits for ever for its marks to be acknowledged");
+    }
+
+    private void obeySlowlyAndStayActive(GcCommand command, Consumer<ShardGcStatus> reply) {
+        if (command instanceof GcCommand.BarrierOn) secondPhase = Phase.BARRIER_ON;
+        if (command instanceof GcCommand.Trace) secondPhase = Phase.TRACING;
+        var status = new ShardGcStatus(2, 1, cycle, secondPhase, 0, false, 0, 0, 0, 0, 1 << 30, 0);
+        loop.schedule(CollectorSettings.DEFAULT.resendNs() * 3 / 2, () -> reply.accept(status));
+    }
+
     private long fallSilentInAMarkAfterAnOutageOf(int seconds) {
         programs = ExpiredPrograms.NONE;
         run(5);
@@ -189,7 +212,7 @@ class GcCoordinatorTest implements DirectoryView {
 
     @Override
     public int[] openShards() {
-        return new int[] {1};
+        return hasSecondShard ? new int[] {1, 2} : new int[] {1};
     }
 
     @Override
