@@ -639,3 +639,4 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [repeated-entry-seems-unsynced](repeated-entry-seems-unsynced.md) | an entry that was repeated before its sync counted as durable only with its second copy | fixed |
 | [full-channel-blames-the-loop](full-channel-blames-the-loop.md) | failures beside a full channel were reported as an overload | fixed |
 | [replaced-machine-goes-on](replaced-machine-goes-on.md) | a follower went on applying entries to a state that a copy had replaced | fixed |
+| [unasked-shard-hangs-the-mark](unasked-shard-hangs-the-mark.md) | a shard gave a cycle up while only the others were polled, and no cycle ever ended | fixed |
