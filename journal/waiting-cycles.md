@@ -32,7 +32,7 @@ Each row includes those above it. The figures are the fullest shard in 400 s, wh
 | A full cycle at once then | 1 to 6: 86, 99, 88, 91, 78, 91 | They had 3, 3, 4, 5, 9 and 3 full cycles. One takes 10 s in a calm, and 50 to 210 otherwise |
 
 The wrong guess was that waiting would be enough, as the first three seeds seemed to show. Each later change removes a cause that a trace showed, but these few runs do not show that the last three gain anything.
-The second row's figures are the best, and were probably luck: its runs also had the fewest refusals for absent shards.
+All were run before a wave's completion was bounded to 4 s, which a hung cycle called for. The second row's figures are the best, and were probably luck: its runs also had the fewest refusals for absent shards.
 
 ## Ending a mark while leaders change
 
