@@ -215,10 +215,15 @@ public final class PlacementPlanner {
                 && (leaving.zone.isDown() || group.membersIn(target.zone) >= group.membersIn(leaving.zone));
     }
 
-    /** A zone's worth of such repairs must leave the rest room to work, and the directory must not come to depend on one zone. */
+    /**
+     * A zone's worth of such repairs must leave the rest room to work, and the directory must not come to depend on one zone while
+     * another is only down. The death of a zone's one node is no outage, and a node that is drained is not coming back.
+     */
     private @Nullable NodeModel bestStopgap(GroupModel group, NodeModel leaving) {
+        boolean awaitsZone = leaving.zone.nodes > 1 && !leaving.entry.draining();
         Predicate<NodeModel> suits = group.id == Refs.DIRECTORY
-                ? node -> group.members.size() <= REPLICATION_FACTOR
+                ? node -> !awaitsZone
+                        || group.members.size() <= REPLICATION_FACTOR
                         || 2 * (group.membersIn(node.zone) + 1) <= group.members.size()
                 : node -> node.fill(group.bytes) <= MAX_STOPGAP_FILL;
         return bestTarget(group, leaving, suits);

@@ -117,4 +117,17 @@ class ZonePlacementTest {
             assertEquals(List.of(zones.getFirst(), zones.getFirst(), zones.getLast(), zones.getLast()), zones);
         }
     }
+
+    @Test
+    void butAZonesOnlyNodeIsReplaced() {
+        ObedientCluster cluster = new ObedientCluster();
+        cluster.zones = node -> node == 1 ? "lone" : "z" + node % 2;
+        cluster.join(7).settle();
+        assertTrue(IntStream.of(cluster.map.directory()).anyMatch(node -> node == 1));
+        lose(cluster, "lone");
+        int[] directory = cluster.settle().map.directory();
+        assertEquals(5, IntStream.of(directory).filter(node -> node != 1).count());
+        cluster.down.clear();
+        assertTrue(IntStream.of(cluster.settle().map.directory()).anyMatch(node -> node == 1));
+    }
 }
