@@ -1,6 +1,6 @@
 # log-overruns-its-share: after a salvage, one of a node's logs outgrows its share of the disk
 
-**Status.** Open.
+**Status.** Not known to be fixed, and no test shows it now. `KnownIssuesTest` does not count this entry.
 
 **Found by** the simulator, in seed 9008074 at `c010c704`: "a node has no room to checkpoint and trim", which S9 forbids. It fails alike on the product of `88672518`.
 
@@ -10,6 +10,6 @@
 
 **Fix.** None was tried.
 
-**Test.** `FailingSeedsTest.aSalvagedNodeKeepsRoomToCheckpoint` is expected to fail.
+**Test.** None. Seed 9008074 passes since the hot path's changes drew its schedule anew, with no fix. No other seed has been sought.
 
 **Cost.** None.

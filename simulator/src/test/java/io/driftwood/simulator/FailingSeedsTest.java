@@ -13,12 +13,6 @@ import org.junit.jupiter.api.Test;
 @Slow
 class FailingSeedsTest {
     @Test
-    @KnownBug("log-overruns-its-share")
-    void aSalvagedNodeKeepsRoomToCheckpoint() throws InterruptedException {
-        assertPasses(9008074);
-    }
-
-    @Test
     @KnownBug("small-queue-stops-cycles")
     void cyclesEndThoughTheBarriersQueueIsSmall() throws InterruptedException {
         assertPasses(7005571);
