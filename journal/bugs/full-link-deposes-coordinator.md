@@ -10,4 +10,4 @@ and in 6 of 64 with the changes that followed it. So few don't show that it has 
 **Cause.** In the one seed that was traced, the queue on the coordinator's link stood at 130 to 210 ms, and then grew to 800 within a second. The directory's messages wait in that queue, so its leader stepped down for want of a majority.
 Why the shard's credit let the queue grow so was not traced.
 
-**Test.** That test with `-Doverload.seeds=64`. Its default seed passes again, by a later change of the schedule and not by a fix. It has no `@KnownBug` test yet.
+**Test.** `CreditTest.aFloodOfReadsOverANarrowLinkDeposesNobody` tries up to 100 seeds, and is expected to fail. The seed that found it passes again, by a later change of the schedule and not by a fix.

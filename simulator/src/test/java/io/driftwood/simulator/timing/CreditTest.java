@@ -54,6 +54,20 @@ class CreditTest {
         }
     }
 
+    /** About one seed in ten has an election. */
+    @Test
+    @KnownBug("full-link-deposes-coordinator")
+    void aFloodOfReadsOverANarrowLinkDeposesNobody() {
+        for (long seed = 1; seed <= 100; seed++) {
+            try (var cluster = new FloodedCluster(Scarcity.LINK_WITH_READS, 120, seed)) {
+                cluster.offer(0.4, 2);
+                List<Long> terms = cluster.terms();
+                cluster.offer(2, 10);
+                assertEquals(terms, cluster.terms(), "seed " + seed);
+            }
+        }
+    }
+
     /** Credit that was granted for cheap calls would let in seconds of costly ones, and their queue would then stand. */
     @ParameterizedTest(name = "{0} ms each, after {1} in each ms")
     @CsvSource({"2, 1", "3, 1", "5, 1", "2, 10"})
