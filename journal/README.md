@@ -170,7 +170,7 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | [The baseline](baseline.md) | Measure all tuning against the first commit that did the whole job | A p99 of 36 to 58 ms at 10,000 replans a second |
 | [Where the time goes](where-the-time-goes.md) | Overlap cache misses, and then shorten the turn | At 80,000 a second, p99 went from about 300 ms to under 30 |
 | [The JVM and the transport](jvm-and-transport.md) | Netty driven by our own loop, and ZGC | ZGC's pauses have at most 0.3 ms of work |
-| [Warming up](warming-up.md) | The JIT does not inline what it has already compiled large, but otherwise as usual | A tighter limit halved its work, and cost 5% of the rate |
+| [Warming up](warming-up.md) | A node's JIT inlines less than usual | That halves its work, and costs 5% of the rate in an overload |
 | [Reaping within a turn](reaping.md) | A long turn takes the log's finished writes as it goes | 9% off the median near the limit, and nothing at lower rates |
 | [A loop outside its shards](cheaper-turns.md) | Fewer copies, kept send buffers, and huge pages for the Java heap | About 5% of the loop, and 5% of a shard's work |
 | [How cheap a packet can be](packet-floor.md) | Keep Netty, and the JDK's TLS in programs | C takes 7.3 µs where we take 9.4 |

@@ -1,6 +1,6 @@
 # How soon a node is at full speed
 
-**Decision.** Nodes run with `-XX:InlineSmallCode=1000`. They also had `-XX:FreqInlineSize=100`, and the two more than halved the JIT's work, but [that one cost 5% of the rate](#what-it-cost-once-warm).
+**Decision.** Nodes run with `-XX:InlineSmallCode=1000` and `-XX:FreqInlineSize=100`. The two more than halve the JIT's work, though [the second costs 5% of the rate](#what-it-cost-once-warm).
 
 **The problem.** In a profile taken half a minute after the start, the last tier of the JIT still had 41% of three crowded nodes' time. JFR's compilation events showed no one culprit. About 1,200 methods were compiled,
 and the long paths, such as a turn's end or a frame's dispatch, went into caller after caller, with up to 11 KB of inlined code each time.
@@ -42,6 +42,9 @@ Then four real nodes with 150,000 orders each, three times in turn, on a quiet E
 **This is a real trade, and we took the rate** (`4fb5980c`), since a node runs for months and warms up once. The price is larger than that first row. The JIT gets only what followers leave of the second core.
 With the logs in memory and 200,000 a second from the start, it filled that core for about 32 s. On the shared Xeon, which was overloaded for part of the run, it had used 19 s of a core after 48 and had not finished, against 9.5 s after 24 in an earlier build.
 So **warm a bench up for 35 s,** and expect a node that restarts at the peak to be slow for longer. That was not timed both ways.
+
+**It was then taken back.** With it, a node that was killed and restarted at 220,000 a second had not recovered 10 s later, in three runs of three, and the best step within 10 ms showed no gain. Those runs had no control, so the inlining is only a suspect.
+But a failure at the peak matters more than 5% in an overload. The figures that were measured at `69d180b0` have the larger limit.
 
 **A guess that was not worth testing:** that a failover is slow because paths which have never run throw compiled code away. `PerMethodTrapLimit=0` and `PerBytecodeTrapLimit=0` would compile those paths too, but made reading and applying 18 to 21% slower.
 With both at 1, that was 1 to 3%. Neither was tried in a failover.

@@ -49,10 +49,7 @@ public final class PortRange implements AutoCloseable {
     }
 
     public ClusterPlan plan(Path directory, int nodes) {
-        // Dozens of nodes start at once in the suite, and none lives long enough to repay more inlining.
-        return new ClusterPlan(directory, nodes)
-                .jvmOptions("-XX:FreqInlineSize=100")
-                .freePorts(lowest(), claim.getLocalPort() + PORTS_EACH - 1);
+        return new ClusterPlan(directory, nodes).freePorts(lowest(), claim.getLocalPort() + PORTS_EACH - 1);
     }
 
     @Override
