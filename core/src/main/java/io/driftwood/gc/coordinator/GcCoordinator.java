@@ -99,6 +99,7 @@ public final class GcCoordinator {
             rest();
             return;
         }
+        if (LOG.isDebugEnabled()) LOG.debug("{}", cycle.progress());
         // A program may be stuck on a shard that the cycle itself has nothing to ask just now.
         boolean awaitsPrograms = cycle.stage == GcCycle.Stage.ROOTS;
         tracker.tick(awaitsPrograms ? open : new int[0], Math.max(periodNs, settings.absentNs() / 4));
