@@ -1,0 +1,11 @@
+# Where the time goes at full size
+
+## The question for machines
+
+It is written before any is borrowed. **With 2 billion objects on 400 nodes, at 833,000 replans a second, where does a replan's time go, and a cycle's, and which machines are last?**
+
+[The last run](relays-through-stalls.md#the-answer-routes-hold-and-992-of-the-rate-is-done) had a heap so small that one order got 1.4% of all replans, and its cycles were all tail. So what is left of its refusals and its slow marks
+can only be told apart from those two accidents at full size. One machine can't hold that heap, and the simulator has neither tunnels nor hosts that take the processor away.
+
+The cluster is [the earlier one](../results/clusters.md#the-full-size), of 778 cores, which is the least that has held the heap. Every machine records its processor times, and every node its metrics, each two seconds.
+The coordinator logs whom each stage of a cycle waits for. If the quiet stretch is clean, the faults and the audit follow. The commands are first tried on five machines.
