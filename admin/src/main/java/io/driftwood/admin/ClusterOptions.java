@@ -171,8 +171,16 @@ public class ClusterOptions {
 
     /** Joins as a program, with a lease so short that a command which is killed holds nothing up for long. */
     public Driftwood visit() {
-        return Driftwood.connect(
-                options().name("driftwood command").lease(PATIENCE).connectTimeout(PATIENCE));
+        return visit(PATIENCE);
+    }
+
+    /** The same, with so long for the join and for each call. */
+    Driftwood visit(Duration patience) {
+        return Driftwood.connect(options()
+                .name("driftwood command")
+                .lease(PATIENCE)
+                .connectTimeout(patience)
+                .deadline(patience));
     }
 
     public static Options options(SeedList seeds, @Nullable Path credentials) {

@@ -6,6 +6,7 @@ import io.driftwood.client.Options;
 import io.driftwood.client.RefusedException;
 import io.driftwood.client.collections.DamageSurvey;
 import io.driftwood.client.collections.DamageSurvey.Damaged;
+import io.driftwood.client.typed.DeclaredNames;
 import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.Ancestry;
 import io.driftwood.wire.Findings;
@@ -131,7 +132,7 @@ public final class Foundings {
         if (referrer.kind() == Referrer.Kind.FORMER_ROOT)
             return "the protected root \"" + Table.printable(referrer.name()) + "\", as a former target";
         if (referrer.kind() == Referrer.Kind.TICKET) return "a ticket";
-        String part = Types.partOfCollection(referrer.type());
+        String part = DeclaredNames.partOfCollection(referrer.type());
         return "reference " + referrer.field() + " of " + Refs.format(referrer.holder())
                 + (part == null ? "" : ", a " + part);
     }

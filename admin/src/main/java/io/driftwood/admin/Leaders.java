@@ -36,6 +36,13 @@ final class Leaders {
     }
 
     static String address(ClusterStatus status, int shard) {
+        ClusterStatus.Node leader = of(status, shard);
+        if (leader == null)
+            throw new CommandException("shard " + shard + " has no known leader, and may hold the answer");
+        return leader.address();
+    }
+
+    static ClusterStatus.@Nullable Node of(ClusterStatus status, int shard) {
         int leader = status.shards().stream()
                 .filter(group -> group.id() == shard)
                 .findAny()
@@ -44,8 +51,6 @@ final class Leaders {
         return status.nodes().stream()
                 .filter(node -> node.id() == leader)
                 .findAny()
-                .orElseThrow(
-                        () -> new CommandException("shard " + shard + " has no known leader, and may hold the answer"))
-                .address();
+                .orElse(null);
     }
 }

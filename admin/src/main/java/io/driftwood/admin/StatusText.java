@@ -46,10 +46,13 @@ public final class StatusText {
         for (String problem : status.problems())
             text.append("! ").append(problem).append('\n');
         for (String notice : status.notices()) text.append("- ").append(notice).append('\n');
+        boolean isContended = status.notices().stream().anyMatch(each -> each.startsWith(ClusterStatus.CONTENTION));
         if (status.problems().isEmpty() && status.coordinator() != 0)
             text.append(
                     status.settled()
-                            ? "All is well.\n"
+                            ? (isContended
+                                    ? "The cluster is sound, but contention slows its programs.\n"
+                                    : "All is well.\n")
                             : "No problem is known, but not every member and leader is in its place yet.\n");
         return text.toString();
     }

@@ -10,6 +10,7 @@ import io.driftwood.wire.TableLayout;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A map, read from its objects' images (docs/internals/collections.md). Like {@link ObjectText}, it holds nothing. */
@@ -53,6 +54,21 @@ public final class StoredMap {
             }
         }
         throw new CommandException("the map keeps changing shape");
+    }
+
+    /** Whether the way down a tree, to the first key that a node covers, passes that node. */
+    static boolean hasNode(long treeRoot, long node, LongFunction<byte[]> images) {
+        if (!isInTree(images.apply(node))) return false;
+        byte[] key = blob(images.apply(node), 0);
+        // Levels only fall, so the bound is for a tree that is damaged.
+        long at = treeRoot;
+        for (int depth = 0; depth <= Byte.MAX_VALUE && at != node; depth++) {
+            byte[] image = images.apply(at);
+            int entry = search(image, key);
+            if (entry == TableLayout.NOT_COVERED || entry == ~0 || isLeaf(image)) return false;
+            at = reference(image, entry < 0 ? ~entry - 1 : entry);
+        }
+        return at == node;
     }
 
     /** Moves the key to the node's level first. A node that has left its tree has no level, and covers nothing. */

@@ -3,29 +3,33 @@ package io.driftwood.admin;
 import io.driftwood.client.Driftwood;
 import io.driftwood.client.DriftwoodException;
 import io.driftwood.client.Scope;
+import io.driftwood.client.TypeNames;
 import io.driftwood.client.typed.Component;
 import io.driftwood.client.typed.Declaration;
+import io.driftwood.client.typed.DeclaredNames;
 import io.driftwood.wire.ObjectLayout;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The names that programs have given to types and their fields. Where there are none, numbers are shown. */
 public final class Types {
-    /** The first reserved types, in order. */
-    private static final List<String> COLLECTIONS = List.of(
-            "HeapList", "HeapList branch", "HeapList page", "HeapMap", "HeapMap node", "HeapMap index node", "List");
-
     private final Supplier<Map<Integer, Declaration>> source;
     private @Nullable Map<Integer, Declaration> declared;
 
     public Types(ClusterOptions cluster) {
-        source = () -> fetch(cluster);
+        source = () -> fetch(cluster, _ -> {});
     }
 
     public Types(Map<Integer, Declaration> declared) {
         source = () -> declared;
+    }
+
+    /** @param warn is told if the declarations can't be read */
+    public static TypeNames names(ClusterOptions cluster, Consumer<String> warn) {
+        return new DeclaredNames(fetch(cluster, warn));
     }
 
     String name(int type) {
@@ -46,16 +50,9 @@ public final class Types {
                 .orElse("reference " + field);
     }
 
-    /** Null for any other type. */
-    static @Nullable String partOfCollection(int type) {
-        return type >= ObjectLayout.FIRST_RESERVED_TYPE && type < ObjectLayout.FIRST_RESERVED_TYPE + COLLECTIONS.size()
-                ? COLLECTIONS.get(type - ObjectLayout.FIRST_RESERVED_TYPE)
-                : null;
-    }
-
     private @Nullable Declaration declaration(int type) {
         if (type < ObjectLayout.FIRST_RESERVED_TYPE) return null;
-        String part = partOfCollection(type);
+        String part = DeclaredNames.partOfCollection(type);
         if (part != null) return new Declaration(part, List.of());
         return declared().get(type);
     }
@@ -65,11 +62,13 @@ public final class Types {
         return declared;
     }
 
-    private static Map<Integer, Declaration> fetch(ClusterOptions cluster) {
+    private static Map<Integer, Declaration> fetch(ClusterOptions cluster, Consumer<String> warn) {
         try (Driftwood heap = cluster.visit();
                 Scope scope = heap.scope()) {
             return Declaration.inHeap(scope);
         } catch (DriftwoodException outOfReach) {
+            warn.accept("Types and fields go by numbers, since their names can't be read: " + outOfReach.getMessage()
+                    + ".");
             return Map.of();
         }
     }

@@ -46,6 +46,8 @@ import picocli.CommandLine.Option;
             InitCommand.class,
             CertsCommand.class,
             StatusCommand.class,
+            InspectCommands.Busiest.class,
+            InspectCommands.Usage.class,
             GetCommand.class,
             WhyCommand.class,
             RootsCommands.Listing.class,

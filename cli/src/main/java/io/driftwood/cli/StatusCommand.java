@@ -91,7 +91,7 @@ final class StatusCommand implements Callable<Integer> {
         }
     }
 
-    private static String json(ClusterStatus status) throws JsonProcessingException {
+    static String json(Object status) throws JsonProcessingException {
         return new ObjectMapper()
                         .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
                         .writerWithDefaultPrettyPrinter()

@@ -319,6 +319,7 @@ final class Attempt<T extends @Nullable Object> extends Workspace
     /** Step 3. */
     private void committed(
             ChangeSet changes, @Nullable T value, @Nullable Throwable thrown, @Nullable Throwable failure) {
+        Conflicts.noteEnd(this, changes, failure);
         Conditions expected = conditions;
         if (failure instanceof ConflictException && expected != null && expected.withdraw()) {
             // X14. Only a conflict over something else is worth another attempt.

@@ -241,7 +241,7 @@ class CallFuture<T extends @Nullable Object> extends CompletableFuture<T> implem
             case OVERLOADED -> new OverloadedException(why);
             case HEAP_FULL -> new HeapFullException(why);
             case CHANNEL_FULL -> new ChannelFullException(why);
-            case CONFLICT -> new ConflictException(why, failure.obstacle());
+            case CONFLICT -> new ConflictException(why, failure.obstacle(), failure.culprit());
             case OUT_OF_BOUNDS ->
                 new OutOfBoundsException((Obstacle.Bounds) Objects.requireNonNull(failure.obstacle()), why);
             case BAD_ARGUMENT -> new BadArgumentException(why);

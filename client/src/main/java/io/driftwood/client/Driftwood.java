@@ -303,6 +303,11 @@ public final class Driftwood implements AutoCloseable {
         return membership.current().rejoins();
     }
 
+    /** For the typed layer: how conflicts are to speak of types and fields from now on. */
+    public void nameTypes(TypeNames names) {
+        engine().typeNames.set(names);
+    }
+
     /** It changes at a rejoin, if the whole directory has restarted since the join before. The cluster may then have gone back. */
     public int restartMark() {
         return membership.current().restartMark();

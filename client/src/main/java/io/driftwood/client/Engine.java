@@ -26,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -46,6 +47,9 @@ final class Engine implements Actor {
     final ProgramProtocol program;
     /** How many new objects have been given an {@link EarlyHash}. */
     final AtomicLong earlyHashes = new AtomicLong();
+
+    /** The client's, so it outlasts a program. */
+    final AtomicReference<TypeNames> typeNames;
 
     final Waiters waiters;
     final RoomWaits roomWaits = new RoomWaits();
@@ -110,6 +114,7 @@ final class Engine implements Actor {
         this.loop = loop;
         this.ownLoop = ownLoop;
         listener = options.listener;
+        typeNames = options.typeNames;
         mailbox = new Mailbox<>(wake, openCalls::add);
         waiters = new Waiters(loop, () -> isOnLoop() && !stopped, options.spins);
         program = new ProgramProtocol(

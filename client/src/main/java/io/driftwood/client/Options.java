@@ -8,6 +8,7 @@ import io.driftwood.wire.Utf8;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +52,9 @@ public final class Options {
     int mostLoops = 1;
     /** It takes a core for the caller and one for the loop, which should not be all that there are. */
     boolean spins = Runtime.getRuntime().availableProcessors() > 2;
+
+    /** Each client has its own. */
+    AtomicReference<TypeNames> typeNames = new AtomicReference<>(TypeNames.NONE);
 
     private Options(List<String> seeds) {
         this.seeds = List.copyOf(seeds);
@@ -263,6 +267,7 @@ public final class Options {
         String variable = System.getenv().getOrDefault(SeedList.CLUSTER_VARIABLE, "");
         Options changed = cluster.isEmpty() && !variable.isBlank() ? cluster(variable) : copy();
         changed.addresses = new AddressBook();
+        changed.typeNames = new AtomicReference<>(TypeNames.NONE);
         return changed;
     }
 
@@ -291,6 +296,7 @@ public final class Options {
         copy.cluster = cluster;
         copy.joinedCluster = joinedCluster;
         copy.addresses = addresses;
+        copy.typeNames = typeNames;
         copy.name = name;
         copy.leaseMs = leaseMs;
         copy.deadline = deadline;

@@ -41,6 +41,11 @@ public final class Ref {
         return id;
     }
 
+    /** For collections. It is false of an object that has no {@link #id} yet. */
+    public boolean hasId(long other) {
+        return id == other;
+    }
+
     /** Its {@link #id} together with its cluster's, so that a cluster which is restored from a backup can't mistake it. */
     public ObjectId objectId() {
         return owner.engine.topology().objectId(id());

@@ -299,6 +299,15 @@ class Workspace extends Readings<View> implements ImageBuilder.Maker {
         for (Delegation root : dependsOn) guards.add(new Access.ExpectRoot(root.utf8, root.object));
     }
 
+    /** See {@link Deferred#entryAt}. */
+    final synchronized @Nullable String entryAt(long object, byte @Nullable [] key) {
+        for (Deferred each : deferred.values()) {
+            String entry = each.entryAt(object, key);
+            if (entry != null) return entry;
+        }
+        return null;
+    }
+
     final void tellDeferredOfCommit() {
         if (!deferred.isEmpty()) deferred.values().forEach(Deferred::committed);
     }

@@ -37,7 +37,7 @@ public record AdminRequest(
         String error;
         if (command == null) error = AdminCommand.UNKNOWN;
         else if (command.isOperatorsOnly() && from.role() != Link.Role.OPERATOR)
-            error = "Only an operator may " + command.word() + ": connect with the operator's credential.";
+            error = AdminCommand.ONLY_AN_OPERATOR + command.word() + ": connect with the operator's credential.";
         else if (command != AdminCommand.SALVAGE && text.length() > limit.max())
             error = limit.exceededBy(text.length()) + ".";
         else
@@ -74,6 +74,8 @@ public record AdminRequest(
         return command == AdminCommand.REFERRERS
                 || command == AdminCommand.ROOTS
                 || command == AdminCommand.OBJECT
+                || command == AdminCommand.SAMPLE
+                || command == AdminCommand.USAGE
                 || command == AdminCommand.HELD
                 || command == AdminCommand.HELD_TICKET
                 || (command == AdminCommand.BACKUP && !arguments.isEmpty());

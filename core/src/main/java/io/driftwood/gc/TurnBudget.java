@@ -41,7 +41,7 @@ public final class TurnBudget {
     }
 
     /** Counts a piece of work. Returns whether it is the one that took this turn's collection past 5 ms. */
-    boolean spend(long startNs, long endNs, long cpuNs) {
+    public boolean spend(long startNs, long endNs, long cpuNs) {
         boolean wasSlow = spentNs > SLOW_NS;
         spentNs += endNs - startNs;
         spentCpuNs += cpuNs;

@@ -17,6 +17,7 @@ import io.driftwood.raft.log.LogPosition;
 import io.driftwood.raft.message.RecoveryReport;
 import io.driftwood.shard.Shard;
 import io.driftwood.shard.ShardObserver;
+import io.driftwood.shard.activity.Inspections;
 import io.driftwood.storage.DiskBudget;
 import io.driftwood.storage.Quarantine;
 import io.driftwood.storage.Storage;
@@ -29,6 +30,8 @@ import io.driftwood.wire.Referrer;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.RootCommand;
 import io.driftwood.wire.Writer;
+import io.driftwood.wire.activity.ShardSample;
+import io.driftwood.wire.activity.ShardUsage;
 import io.driftwood.wire.message.AskMessage;
 import io.driftwood.wire.message.FenceMessage;
 import io.driftwood.wire.message.GetHintsMessage;
@@ -255,6 +258,10 @@ final class NodeLoop implements LoopView {
                         request::refuse);
                 return;
             }
+            if (request.command() == AdminCommand.SAMPLE || request.command() == AdminCommand.USAGE) {
+                inspect(request, shard);
+                return;
+            }
             if (request.command() == AdminCommand.HELD) {
                 shard.showHeld(Integer.parseInt(request.argument(1)), page -> request.answer(page::write));
                 return;
@@ -271,6 +278,19 @@ final class NodeLoop implements LoopView {
             else shard.findReferrers(targets, found -> request.answer(out -> out.list(found, Referrer::write)));
         } catch (IllegalArgumentException e) {
             request.refuse(String.valueOf(e.getMessage()));
+        }
+    }
+
+    private static void inspect(AdminRequest request, Shard shard) {
+        Inspections inspections = shard.inspections();
+        if (inspections == null) return;
+        long number = Long.parseLong(request.argument(1));
+        if (request.command() == AdminCommand.USAGE) {
+            ShardUsage usage = inspections.usage(number);
+            request.answer(usage == null ? _ -> {} : usage::write);
+        } else {
+            ShardSample sample = inspections.sample(number, Long.parseLong(request.argument(2)));
+            request.answer(sample == null ? _ -> {} : sample::write);
         }
     }
 

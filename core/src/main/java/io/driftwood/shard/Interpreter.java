@@ -13,6 +13,8 @@ import io.driftwood.shard.access.RequestFailure;
 import io.driftwood.shard.access.Results;
 import io.driftwood.shard.access.Shapes;
 import io.driftwood.shard.access.TableSpace.Table;
+import io.driftwood.shard.activity.ContentionCounts;
+import io.driftwood.shard.activity.Sampler;
 import io.driftwood.shard.commit.Commits;
 import io.driftwood.shard.commit.Guards;
 import io.driftwood.shard.commit.LikelyLosers;
@@ -75,9 +77,14 @@ final class Interpreter {
     private final Tables tables;
     private final Guards guards;
     private final Commits commits;
+    private final Culprits culprits;
     private final EarlierOutcomes earlier = new EarlierOutcomes();
     private final Reader in = new Reader();
     private final RequestFailure conflict = new RequestFailure(Outcome.CONFLICT);
+
+    // Only a leader has these, and a sampler only while an operator is looking.
+    private @Nullable ContentionCounts counts;
+    private @Nullable Sampler sampler;
 
     private int entryBudgetBytes;
     private int program;
@@ -101,6 +108,7 @@ final class Interpreter {
         this.walker = new PathWalker(state, results);
         this.tables = new Tables(state.parts, operands, results);
         this.guards = new Guards(state.parts, operands::target);
+        this.culprits = new Culprits(state);
         this.commits = new Commits(state.parts, state.outbox, state.home, state.participant);
     }
 
@@ -148,7 +156,9 @@ final class Interpreter {
         int count = 0;
         for (; frame.hasMore(); count++) {
             in.slice(frame, frame.i32());
+            in.mark();
             results.beginRequest();
+            if (sampler != null) sampler.beginRequest(program);
             try {
                 results.checkRoomToRun();
                 if (isEntrySpent || reply.length() > budgetEnd) throw new RequestFailure(Outcome.BUSY);
@@ -196,7 +206,26 @@ final class Interpreter {
         if (kind == FrameKind.WRITE) earlier.add(Outcome.OK);
     }
 
-    private int fail(RequestFailure failure) {
+    void countIn(@Nullable ContentionCounts leaders) {
+        counts = leaders;
+        state.participant.onAbort = leaders == null ? null : () -> leaders.aborts++;
+    }
+
+    void sampleWith(@Nullable Sampler next) {
+        sampler = next;
+    }
+
+    private RequestFailure blame(RequestFailure failure) {
+        RequestFailure told = culprits.blame(failure, in);
+        if (counts != null) counts.add(failure.outcome);
+        if (sampler != null && sampler.isSampling())
+            sampler.contended(failure.outcome, culprits.latest(), culprits::latestKey);
+        return told;
+    }
+
+    private int fail(RequestFailure cause) {
+        RequestFailure failure = Culprits.hasOne(cause.outcome) ? blame(cause) : cause;
+        if (sampler != null) sampler.failed();
         if (kind == FrameKind.WRITE) earlier.add(failure.outcome);
         mutator.rollBack();
         if (failure.outcome == Outcome.HEAP_FULL) refusedAllocations++;
@@ -208,6 +237,7 @@ final class Interpreter {
 
     /** Returns the request's work, in bytes. A node has many shards, so none keeps the buffers of its largest request. */
     private int finish() {
+        if (sampler != null) sampler.endRequest(kind == FrameKind.WRITE);
         hasConflict = false;
         ignoresClaims = false;
         state.claims.heedsOnlyFirm = false;

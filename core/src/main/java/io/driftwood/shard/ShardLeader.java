@@ -11,6 +11,7 @@ import io.driftwood.raft.Group;
 import io.driftwood.shard.access.LeaseTable;
 import io.driftwood.shard.access.Pins;
 import io.driftwood.shard.access.RootProtection;
+import io.driftwood.shard.activity.Inspections;
 import io.driftwood.shard.commit.HomeCopies;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.MalformedException;
@@ -71,6 +72,7 @@ final class ShardLeader {
 
     private final FoundingSteps founding;
     private final MigrantCensus census;
+    private final Interpreter interpreter;
     private final long startNs;
     private final long startClockMs;
     private final Reader peek = new Reader();
@@ -93,6 +95,7 @@ final class ShardLeader {
     final RequestHandler handler;
     final RootChangeLogger rootChanges;
     final HoldKeeper hold;
+    final Inspections inspections;
 
     ShardLeader(Group group, ShardState state, Interpreter interpreter, ShardContext context, ShardTimes times) {
         this.state = state;
@@ -123,6 +126,9 @@ final class ShardLeader {
         this.census = new MigrantCensus(state, log, context);
         this.hold = new HoldKeeper(state, log, routes);
         this.rootChanges = new RootChangeLogger(state.roots.protection.history, startClockMs, LOG::info);
+        this.interpreter = interpreter;
+        this.inspections = new Inspections(state.heap, state.mutator, loop, context.turn(), interpreter::sampleWith);
+        interpreter.countIn(times.contention());
         state.outbox.listen(deliveries, copies);
         for (Move move : state.outgoing.all()) move.asked = false;
     }
@@ -130,6 +136,8 @@ final class ShardLeader {
     /** Gives back all that the term held of the node's budget. */
     void close() {
         state.outbox.listen(null, null);
+        inspections.close();
+        interpreter.countIn(null);
         copies.close();
         log.close();
         handler.close();
@@ -285,6 +293,7 @@ final class ShardLeader {
         worked |= census.slice();
         worked |= inbox.slice();
         worked |= collector.slice();
+        worked |= inspections.slice();
         return handler.referrers.slice() || worked || handler.isBehind();
     }
 

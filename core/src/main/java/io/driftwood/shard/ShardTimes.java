@@ -1,6 +1,7 @@
 package io.driftwood.shard;
 
 import io.driftwood.platform.TimeHistogram;
+import io.driftwood.shard.activity.ContentionCounts;
 import io.driftwood.shard.commit.HomeCopies;
 
 /**
@@ -12,8 +13,19 @@ import io.driftwood.shard.commit.HomeCopies;
  * @param copies how many reads were spared a trip to another shard
  */
 public record ShardTimes(
-        int shard, TimeHistogram reads, TimeHistogram writes, TimeHistogram commits, HomeCopies.Counts copies) {
+        int shard,
+        TimeHistogram reads,
+        TimeHistogram writes,
+        TimeHistogram commits,
+        HomeCopies.Counts copies,
+        ContentionCounts contention) {
     ShardTimes(int shard) {
-        this(shard, new TimeHistogram(), new TimeHistogram(), new TimeHistogram(), new HomeCopies.Counts());
+        this(
+                shard,
+                new TimeHistogram(),
+                new TimeHistogram(),
+                new TimeHistogram(),
+                new HomeCopies.Counts(),
+                new ContentionCounts());
     }
 }

@@ -22,7 +22,8 @@ import org.junit.jupiter.api.Test;
 class ProgramsTest {
     record Joined(int id, long key) {
         Writer frame(MessageType type) {
-            return new Writer().begin(type, 0).i32(id).i64(key).i64(0).bool(false);
+            Writer frame = new Writer().begin(type, 0).i32(id).i64(key).i64(0);
+            return type == MessageType.RENEW ? frame : frame.bool(false);
         }
     }
 

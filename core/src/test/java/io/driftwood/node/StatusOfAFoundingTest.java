@@ -49,7 +49,8 @@ class StatusOfAFoundingTest {
                             open.progress(),
                             open.shortages(),
                             open.programs(),
-                            open.aTokenIsFull())
+                            open.aTokenIsFull(),
+                            open.attempts())
                     .status();
             assertFalse(founding.ready());
             assertFalse(founding.settled());

@@ -23,6 +23,7 @@ import io.driftwood.wire.RequestKind;
 import io.driftwood.wire.RequestPlace;
 import io.driftwood.wire.TransactionId;
 import io.driftwood.wire.Writer;
+import io.driftwood.wire.activity.Culprit;
 import io.driftwood.wire.message.DeliverMessage;
 import io.driftwood.wire.message.DeliveryKind;
 import java.util.ArrayList;
@@ -164,6 +165,14 @@ final class FuzzRun implements ShardObserver {
         for (int left = random.nextInt(3); left > 0; left--) rig.leader.slice();
     }
 
+    /** The model has a lock's object, with which a culprit begins. {@link CulpritsTest} checks the rest. */
+    private byte[] withoutCulprit(Outcome outcome, byte[] body) {
+        if (!Culprits.hasOne(outcome) || rig.leader.protocol() < Culprit.SINCE_PROTOCOL) return body;
+        int at = outcome == Outcome.LOCKED ? Long.BYTES : 0;
+        assertEquals(at + Culprit.BYTES, body.length);
+        return Arrays.copyOf(body, 2 * at);
+    }
+
     private void checkReply() {
         rig.dropWakes();
         if (unanswered.isEmpty() || rig.program.frames.isEmpty()) return;
@@ -172,7 +181,7 @@ final class FuzzRun implements ShardObserver {
         List<Outcome> outcomes = new ArrayList<>();
         for (byte[] request : unanswered) {
             Outcome outcome = Outcome.read(reply);
-            byte[] body = reply.bytes();
+            byte[] body = withoutCulprit(outcome, reply.bytes());
             count(outcome);
             outcomes.add(outcome);
             if (outcome == Outcome.BUSY && model.workBytes > 128 << 10) continue;

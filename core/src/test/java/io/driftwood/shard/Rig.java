@@ -30,6 +30,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /** One shard with two members and a perfect log, driven by hand. It plays the programs and the coordinator too. */
@@ -58,6 +59,9 @@ final class Rig implements AutoCloseable {
     boolean holdsOffloaded;
 
     final ArrayDeque<Runnable> offloaded = new ArrayDeque<>();
+    /** No timer fires by itself. */
+    Consumer<Runnable> onSchedule = _ -> {};
+
     ShardObserver leaderObserver = ShardObserver.NONE;
     private boolean isLeaderApplying;
     private long number;
@@ -391,7 +395,9 @@ final class Rig implements AutoCloseable {
         }
 
         @Override
-        public void schedule(long delayNs, Runnable task) {}
+        public void schedule(long delayNs, Runnable task) {
+            onSchedule.accept(task);
+        }
 
         @Override
         public void offloadSteps(BooleanSupplier step, Runnable then) {

@@ -1,5 +1,6 @@
 package io.driftwood.server;
 
+import io.driftwood.directory.AttemptTotals;
 import io.driftwood.directory.status.StatusSnapshot;
 import io.driftwood.node.LoopTimes;
 import io.driftwood.node.NodeHealth;
@@ -7,6 +8,7 @@ import io.driftwood.platform.MemoryBudget;
 import io.driftwood.platform.TimeHistogram;
 import io.driftwood.routing.RoutingMeter;
 import io.driftwood.shard.ShardTimes;
+import io.driftwood.shard.activity.ContentionCounts;
 import io.driftwood.transport.Traffic;
 import io.driftwood.wire.Build;
 import io.driftwood.wire.ClusterStatus;
@@ -76,7 +78,10 @@ final class Metrics {
             metrics.gauge("protocol.in.force", status.protocol(), "The version of the protocol that its cluster uses");
             metrics.gauge("protocol.newest", node.build().protocols().newest(), "The newest that this node speaks");
         }
-        if (seen.cluster() != null) metrics.cluster(seen.cluster().status());
+        if (seen.cluster() != null) {
+            metrics.attempts(seen.cluster().attempts());
+            metrics.cluster(seen.cluster().status());
+        }
         for (var share : seen.budget()) metrics.budget(share);
         seen.certificatesLeft().forEach(metrics::certificate);
         seen.times().forEach(metrics::times);
@@ -164,6 +169,18 @@ final class Metrics {
         status.shortages().forEach(this::shortage);
     }
 
+    private void attempts(AttemptTotals totals) {
+        counter("attempts.committed", totals.committed(), "Attempts of transactions that committed, by programs' word");
+        counter("attempts.lost", totals.lost(), "Those that lost a conflict, at a shard or in their own program");
+    }
+
+    private void contention(ContentionCounts counts) {
+        counter("shard.conflicts", counts.conflicts, "Requests that found that something had changed");
+        counter("shard.aborts", counts.aborts, "Prepared transactions that ended without committing");
+        counter("shard.lock.waits", counts.lockWaits, "Requests that met a transaction's lock");
+        counter("shard.queue.waits", counts.queueWaits, "Requests that gave way to queueing transactions");
+    }
+
     private void shortage(Shortage shortage) {
         tags = Tags.of("cause", shortage.cause().name().toLowerCase(Locale.ROOT));
         gauge("shortage.shards", shortage.shards().length, "Shards that are running out of room, for this cause");
@@ -227,6 +244,7 @@ final class Metrics {
                     shard.copies().hits(),
                     "Other shards' objects that reads took from the leader's copies");
             counter("copy.misses", shard.copies().misses(), "Those that reads came to, and that it had no copy of");
+            contention(shard.contention());
             String ofRequests = "From a frame of requests reaching the shard's leader until its reply";
             histogram("shard_request", ofShard.add("kind", "read"), shard.reads(), ofRequests);
             histogram("shard_request", ofShard.add("kind", "write"), shard.writes(), ofRequests);

@@ -67,10 +67,22 @@ public enum AdminCommand {
     /** {@code SHARD REF...}, asked of the shard's leader: answers a list of {@link Referrer}. It scans the shard. */
     REFERRERS(true),
     /** {@code SHARD REF}, asked of the shard's leader: answers the object's {@link ObjectLayout}, without holding it. */
-    OBJECT(true);
+    OBJECT(true),
+    /**
+     * {@code SHARD NUMBER MILLISECONDS}, asked of the shard's leader: samples its requests for so long. Repeat it, with the same number, until
+     * the answer is not empty. That is a {@code ShardSample}.
+     */
+    SAMPLE(true),
+    /** {@code SHARD NUMBER}: likewise, scans the shard, and answers a {@code ShardUsage}. */
+    USAGE(true),
+    /** Answers a list of {@code RecentAttempts}. */
+    ATTEMPTS(true);
 
     /** The refusal of a word that names no command. */
     public static final String UNKNOWN = "This node does not know that command.";
+
+    /** How a refusal begins, if the command is not for programs. */
+    public static final String ONLY_AN_OPERATOR = "Only an operator may ";
 
     /** How a refusal begins, if a question for a shard was put to another node than its leader. */
     public static final String NOT_THE_LEADER = "This node does not lead shard ";

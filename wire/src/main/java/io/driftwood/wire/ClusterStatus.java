@@ -41,6 +41,9 @@ public record ClusterStatus(
         List<Group> shards,
         List<Program> programs) {
 
+    /** How the notice begins that tells of programs whose attempts keep losing. */
+    public static final String CONTENTION = "Contention: ";
+
     public enum NodeState implements Coded {
         UP(0),
         /** Some of its heartbeats have not arrived. It may be running all the same. */

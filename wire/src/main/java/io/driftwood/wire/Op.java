@@ -175,6 +175,7 @@ public enum Op implements Coded {
     }
 
     public static Op read(Reader in) {
+        in.mark();
         return CODES.read(in);
     }
 

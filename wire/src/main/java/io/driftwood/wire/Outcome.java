@@ -17,7 +17,7 @@ public enum Outcome implements Coded {
     HEAP_FULL(4),
     /** {@code i64}: the channel's capacity. */
     CHANNEL_FULL(5),
-    /** An EXPECT did not hold. */
+    /** {@code [culprit]}. An EXPECT did not hold. From version 11 this, LOCKED and CLAIMED end with a {@code Culprit}. */
     CONFLICT(6),
     /** {@code i64}: a reference that names no object. If it was a location hint, ask again at the object's home. */
     FREED(7),

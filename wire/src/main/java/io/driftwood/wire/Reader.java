@@ -10,6 +10,7 @@ public final class Reader {
     private byte[] array = {};
     private int position;
     private int limit;
+    private int mark;
 
     public static Reader of(byte[] bytes) {
         return new Reader().wrap(bytes, 0, bytes.length);
@@ -25,6 +26,16 @@ public final class Reader {
     /** Points this reader at the next {@code length} bytes of another, which moves past them. */
     public Reader slice(Reader from, int length) {
         return wrap(from.array, from.skip(length), length);
+    }
+
+    /** Notes where an operation begins, so that a failure can be traced to it. */
+    public void mark() {
+        mark = position;
+    }
+
+    /** Points this reader at all that another has from its {@link #mark} on. */
+    public Reader wrapFromMark(Reader from) {
+        return wrap(from.array, from.mark, from.limit - from.mark);
     }
 
     public byte[] array() {

@@ -13,7 +13,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives an empty leaf's range to a sibling, in the background ("free at empty", as in Johnson and Shasha). Otherwise a map
@@ -28,6 +30,9 @@ final class Merger {
     final BTree tree;
     final Splitter splitter;
     final Guessing guessing = new Guessing();
+
+    /** How a conflict speaks of one of the tree's keys. An index's keys are not the user's. */
+    volatile Function<byte[], @Nullable String> keyNames = key -> null;
 
     /** A key of each leaf. The first is being merged: neighbours that were merged at once would only conflict. */
     private final Queue<byte[]> waiting = new ArrayDeque<>();

@@ -8,6 +8,7 @@ import io.driftwood.client.typed.Schema;
 import io.driftwood.client.typed.TypedScope;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** All of an open map that holds handles, and so is made again after a rejoin. */
 record OpenedMap<V>(
@@ -66,6 +67,14 @@ record OpenedMap<V>(
             undo.run();
             throw e;
         }
+    }
+
+    /** @param name that of its root, if it was opened by one */
+    OpenedMap<V> named(@Nullable String name, KeyCodec<?> codec) {
+        StoredKeys keys = new StoredKeys(tree.spread, codec.name());
+        String map = name != null ? "'" + name + "'" : header.toString();
+        merger.keyNames = key -> key[0] == 0 ? "the key " + keys.text(key) + " of the map " + map : null;
+        return this;
     }
 
     void close() {

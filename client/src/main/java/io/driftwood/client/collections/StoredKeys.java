@@ -52,7 +52,8 @@ public final class StoredKeys {
         String read(Reader in) {
             Object key = codec.reader().apply(in);
             if (key instanceof byte[] bytes) return "0x" + HexFormat.of().formatHex(bytes);
-            if (key instanceof BigDecimal decimal) return decimal.toPlainString();
+            if (key instanceof BigDecimal decimal && Math.abs((long) decimal.scale()) <= KeyCodec.MAX_BYTES)
+                return decimal.toPlainString();
             return key instanceof String ? "\"" + key + "\"" : key.toString();
         }
     }
@@ -84,14 +85,26 @@ public final class StoredKeys {
 
     /** @throws IllegalArgumentException if that is not a map's declaration */
     public StoredKeys(String declaration) {
-        Matcher matcher = DECLARATION.matcher(declaration);
-        if (!matcher.matches()) throw new IllegalArgumentException("it is not a map");
-        spread = matcher.group(1) == null ? Spread.BY_HASH : Spread.IN_RUNS;
-        type = matcher.group(2);
+        this(matched(declaration));
+    }
+
+    private StoredKeys(Matcher declaration) {
+        this(declaration.group(1) == null ? Spread.BY_HASH : Spread.IN_RUNS, declaration.group(2));
+    }
+
+    StoredKeys(Spread spread, String type) {
+        this.spread = spread;
+        this.type = type;
         parts = PART.matcher(type)
                 .results()
                 .<Part<?>>map(name -> part(name.group()))
                 .toList();
+    }
+
+    private static Matcher matched(String declaration) {
+        Matcher matcher = DECLARATION.matcher(declaration);
+        if (!matcher.matches()) throw new IllegalArgumentException("it is not a map");
+        return matcher;
     }
 
     private static Part<?> part(String name) {

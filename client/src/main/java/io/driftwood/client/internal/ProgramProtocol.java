@@ -4,6 +4,7 @@ import io.driftwood.client.internal.channels.ChannelTable;
 import io.driftwood.client.internal.channels.HeldMessages;
 import io.driftwood.client.internal.channels.LeaseTerms;
 import io.driftwood.client.internal.channels.Receive;
+import io.driftwood.client.internal.common.AttemptLog;
 import io.driftwood.client.internal.common.CallFailure;
 import io.driftwood.client.internal.common.Caller;
 import io.driftwood.client.internal.common.MessageEncoder;
@@ -83,6 +84,9 @@ public final class ProgramProtocol implements Actor {
     /** Any thread may use it. */
     public final CommitForecast forecast = new CommitForecast();
 
+    /** The same. All of a program's loops share it. */
+    public final AttemptLog attempts;
+
     public final RootDelegations delegations;
     public final ProgramRouter router;
 
@@ -133,6 +137,7 @@ public final class ProgramProtocol implements Actor {
         this.onMap = onMap;
         this.onExpiry = onExpiry;
         this.first = first == null ? this : first;
+        attempts = first == null ? new AttemptLog() : first.attempts;
         loop = new ProgramLoop(platform, first == null ? 0 : first.others.count() + 1, mailbox);
         encoder = new MessageEncoder(first == null ? new Milestones() : first.encoder.seen);
 
@@ -170,6 +175,7 @@ public final class ProgramProtocol implements Actor {
                 maps,
                 coordinator,
                 () -> roots.handles() + others.handles(),
+                attempts,
                 why -> close(why, () -> {}));
         if (first != null) startBeside(first);
     }

@@ -25,9 +25,13 @@ public record Declaration(String name, List<Component> components) {
 
     /** All that any program has declared, by the type number that its objects have. */
     public static Map<Integer, Declaration> inHeap(Scope scope) {
+        return byNumber(TypeRegistry.read(scope));
+    }
+
+    static Map<Integer, Declaration> byNumber(List<TypeRegistry.Entry> entries) {
         Map<Integer, Declaration> declarations = new HashMap<>();
         int number = TypeRegistry.FIRST_NUMBER;
-        for (TypeRegistry.Entry entry : TypeRegistry.read(scope)) {
+        for (TypeRegistry.Entry entry : entries) {
             if (!entry.isEnum() && !entry.isSkipped())
                 declarations.put(number, new Declaration(entry.name(), Component.layOut(entry.fields())));
             number++;

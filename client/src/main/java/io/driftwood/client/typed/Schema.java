@@ -77,10 +77,11 @@ public final class Schema {
             String name = RecordShape.nameOf(layout.type);
             if (!names.add(name)) throw new DeclarationException("two classes are both called " + name);
         }
-        return new Schema(
-                heap,
-                types.clone(),
-                new Redeclaring(heap, declared, () -> TypeRegistry.declare(heap, recoveries, declared, enums)));
+        return new Schema(heap, types.clone(), new Redeclaring(heap, declared, () -> {
+            List<TypeRegistry.Entry> all = TypeRegistry.declare(heap, recoveries, declared, enums);
+            heap.nameTypes(new DeclaredNames(Declaration.byNumber(all)));
+            return all;
+        }));
     }
 
     public Driftwood heap() {

@@ -30,6 +30,8 @@ import io.driftwood.wire.Reader;
 import io.driftwood.wire.Shortage;
 import io.driftwood.wire.Slowness;
 import io.driftwood.wire.Writer;
+import io.driftwood.wire.activity.AttemptCounts;
+import io.driftwood.wire.activity.RecentAttempts;
 import io.driftwood.wire.message.JoinMessage;
 import io.driftwood.wire.message.LeaveMessage;
 import io.driftwood.wire.message.RenewMessage;
@@ -65,6 +67,7 @@ public final class Coordinator {
     private final StopChecks stops;
     private final SlowNodes slowNodes = new SlowNodes();
     private final StatusService statusService;
+    private final AttemptWindows attempts = new AttemptWindows();
     private final FoundingDriver founding;
     private @Nullable GcCoordinator gcCoordinator;
     private List<Shortage> shortages = List.of();
@@ -125,6 +128,7 @@ public final class Coordinator {
             if (earlyExpiry.isDue(clock.getAsLong())) earlyExpiry.tick(clock.getAsLong(), gc());
             if (clock.getAsLong() >= nextDiagnosisNs) diagnose(clock.getAsLong());
             if (clock.getAsLong() >= nextComparisonNs) compareNodes();
+            attempts.tick(clock.getAsLong());
             maintenance.tick();
             stops.tick();
             founding.tick();
@@ -257,7 +261,11 @@ public final class Coordinator {
     public void fromProgram(MessageType type, int program, Link from, Reader body) {
         if (!leases.heard(program, from)) return;
         switch (type) {
-            case RENEW -> leases.renew(program, from, RenewMessage.read(body).handles(), shortages);
+            case RENEW -> {
+                leases.renew(program, from, RenewMessage.read(body).handles(), shortages);
+                if (body.hasMore())
+                    attempts.add(program, AttemptCounts.read(body).checked(), clock.getAsLong());
+            }
             case LEAVE -> leases.leave(program, from, LeaveMessage.read(body));
             case REPORTED -> gc().reported(program, ReportedMessage.read(body));
             default -> throw new MalformedException(type + " is not for the directory");
@@ -285,7 +293,8 @@ public final class Coordinator {
             case RECOVER -> commands.recover(request);
             case FOUND -> request.refuse("That is a command for a seed.");
             case SALVAGE -> request.refuse("That is a question for each node.");
-            case ROOTS, REFERRERS, OBJECT, HELD, HELD_TICKET, BACKUP ->
+            case ATTEMPTS -> request.answer(out -> out.list(attempts.totals().recent(), RecentAttempts::write));
+            case ROOTS, REFERRERS, OBJECT, SAMPLE, USAGE, HELD, HELD_TICKET, BACKUP ->
                 request.refuse("That is a question for a shard.");
         }
     }
@@ -307,7 +316,8 @@ public final class Coordinator {
                         state.boundary(), lastCompleted, unfinished, (clock.getAsLong() - completedAtNs) / 1_000_000),
                 shortages,
                 leases.list(),
-                leases.hasFullToken());
+                leases.hasFullToken(),
+                attempts.totals());
     }
 
     /** What the collector's coordinator may know and do. */

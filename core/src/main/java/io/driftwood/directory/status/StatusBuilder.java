@@ -64,6 +64,7 @@ public final class StatusBuilder {
                 problems.list(),
                 Stream.of(
                                 collection.notices(),
+                                ContentionNotices.of(snapshot.attempts().recent(), snapshot.programs()),
                                 StatusFormat.aboutHold(map.ancestry()),
                                 HostWarnings.notices(nodes),
                                 SiteProblems.notices(map),

@@ -1,5 +1,6 @@
 package io.driftwood.directory.status;
 
+import io.driftwood.directory.AttemptTotals;
 import io.driftwood.directory.CycleCounts;
 import io.driftwood.directory.DirectorySettings;
 import io.driftwood.directory.NodeLiveness;
@@ -27,7 +28,8 @@ public record StatusSnapshot(
         CycleProgress progress,
         List<Shortage> shortages,
         List<ClusterStatus.Program> programs,
-        boolean aTokenIsFull) {
+        boolean aTokenIsFull,
+        AttemptTotals attempts) {
     public ClusterStatus status() {
         return new StatusBuilder(map, liveness).byCoordinator(this);
     }

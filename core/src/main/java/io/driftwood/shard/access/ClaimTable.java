@@ -54,6 +54,7 @@ public final class ClaimTable {
     private final Map<Long, Queue> queues = new HashMap<>();
 
     private int count;
+    private long latestRefused;
 
     /** Whether the request that is running has given way for long enough, and now heeds only a firm claim. */
     public boolean heedsOnlyFirm;
@@ -99,7 +100,13 @@ public final class ClaimTable {
     public void checkFreeFor(long object, ClaimedUse use) {
         Queue queue = count == 0 ? null : queues.get(object);
         if (queue == null || !queue.wanted.clashesWith(use)) return;
+        latestRefused = object;
         if (!heedsOnlyFirm || queue.claims.first().timestamp() < 0) throw claimed;
+    }
+
+    /** Just after a request has been refused as CLAIMED: the object that it wanted. */
+    public long latestRefused() {
+        return latestRefused;
     }
 
     public void checkFreeToWriteKey(long table, byte[] key, int at, int length) {

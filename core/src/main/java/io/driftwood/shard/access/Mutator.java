@@ -12,6 +12,7 @@ import io.driftwood.wire.Refs;
 import io.driftwood.wire.SizeClasses;
 import io.driftwood.wire.TableLayout;
 import io.driftwood.wire.Writer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Says what a request may do to an object. Every change that a batch makes goes through here too, so that all can be taken back
@@ -35,6 +36,9 @@ public final class Mutator {
     private boolean isReadOnly;
     private long overdraftBytes;
     private long blanksMet;
+
+    /** Null unless a leader is sampling this request. */
+    public @Nullable Touches touches;
 
     /** An object that is being rewritten, before and after. */
     private Writer before = new Writer();
@@ -125,6 +129,7 @@ public final class Mutator {
 
     /** X4, X7: a call waits while a transaction's outcome is on its way to an object. */
     public void checkSettled(long ref, int type) {
+        if (touches != null) touches.read(ref);
         checkDelivered(type);
         locks.checkReadable(ref);
     }
@@ -147,6 +152,7 @@ public final class Mutator {
 
     public int existing(long ref) {
         if (!heap.find(ref)) throw missing(ref);
+        if (touches != null) touches.read(ref);
         return Refs.slot(ref);
     }
 
@@ -186,6 +192,7 @@ public final class Mutator {
     }
 
     private int checkMutable(long ref, int slot) {
+        if (touches != null) touches.write(ref);
         if (ObjectLayout.isImmutable(heap.header(slot))) throw new RequestFailure(Refs.format(ref) + " is immutable");
         return slot;
     }

@@ -25,6 +25,10 @@ public final class TransactionParticipant {
     private final LockTable locks;
     private final EffectWriter writer;
     private long falsePosts;
+
+    /** Null unless it leads. */
+    public @Nullable Runnable onAbort;
+
     private @Nullable LongConsumer listener;
 
     public TransactionParticipant(ShardParts parts) {
@@ -45,6 +49,7 @@ public final class TransactionParticipant {
         LockTable.Prepared prepared = locks.release(id);
         if (prepared == null) return 0;
         if (listener != null) listener.accept(id.rank());
+        if (!commits && onAbort != null) onAbort.run();
         if (commits) writer.apply(prepared.effects);
         else writer.abort(prepared.effects);
         mutator.finish();

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.directory.AdminRequest;
+import io.driftwood.directory.AttemptTotals;
 import io.driftwood.directory.CycleCounts;
 import io.driftwood.directory.DirectorySettings;
 import io.driftwood.directory.NodeLiveness;
@@ -100,7 +101,8 @@ class StatusServiceTest {
                 CycleProgress.NONE,
                 List.of(),
                 programs,
-                false);
+                false,
+                AttemptTotals.NONE);
     }
 
     private final class HandLoop implements Loop {

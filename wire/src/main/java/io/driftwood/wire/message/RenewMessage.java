@@ -5,7 +5,8 @@ import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 
 /**
- * Sent twice a second. It renews the lease, and tells the coordinator which link to use.
+ * Sent twice a second. It renews the lease, and tells the coordinator which link to use. If attempts have ended since the last one,
+ * their {@code AttemptCounts} follow it, which a coordinator of release 0.1.0 passes over.
  *
  * @param handles how many references the program holds, for status
  */

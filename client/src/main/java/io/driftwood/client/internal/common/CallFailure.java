@@ -1,5 +1,6 @@
 package io.driftwood.client.internal.common;
 
+import io.driftwood.wire.activity.Culprit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,7 +12,8 @@ public record CallFailure(
         Kind kind,
         String message,
         boolean mayHaveRun,
-        @Nullable Obstacle obstacle) {
+        @Nullable Obstacle obstacle,
+        @Nullable Culprit culprit) {
     public enum Kind {
         REFUSED,
         /** A transaction is refused, since it has lost a race and has no time for another. */
@@ -37,20 +39,24 @@ public record CallFailure(
     }
 
     public CallFailure(Kind kind, String message) {
-        this(kind, message, false, null);
+        this(kind, message, false, null, null);
     }
 
     public CallFailure(Kind kind, String message, boolean mayHaveRun) {
-        this(kind, message, mayHaveRun, null);
+        this(kind, message, mayHaveRun, null, null);
     }
 
     public CallFailure at(Obstacle met) {
-        return new CallFailure(kind, message, mayHaveRun, met);
+        return new CallFailure(kind, message, mayHaveRun, met, culprit);
+    }
+
+    public CallFailure blaming(@Nullable Culprit found) {
+        return new CallFailure(kind, message, mayHaveRun, obstacle, found);
     }
 
     /** The same, for a caller that knows that its work has had no effect. */
     public CallFailure withNoEffect() {
-        return new CallFailure(kind, message, false, obstacle);
+        return new CallFailure(kind, message, false, obstacle, culprit);
     }
 
     public static CallFailure refused(String message) {

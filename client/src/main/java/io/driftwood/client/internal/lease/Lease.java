@@ -2,6 +2,7 @@ package io.driftwood.client.internal.lease;
 
 import static io.driftwood.client.internal.common.ProgramLoop.MS;
 
+import io.driftwood.client.internal.common.AttemptLog;
 import io.driftwood.client.internal.common.CallFailure;
 import io.driftwood.client.internal.common.Caller;
 import io.driftwood.client.internal.common.MessageEncoder;
@@ -12,6 +13,8 @@ import io.driftwood.platform.Link;
 import io.driftwood.wire.Invariants;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.VersionRange;
+import io.driftwood.wire.Writer;
+import io.driftwood.wire.activity.AttemptCounts;
 import io.driftwood.wire.message.JoinMessage;
 import io.driftwood.wire.message.JoinRefusedMessage;
 import io.driftwood.wire.message.JoinedMessage;
@@ -36,6 +39,7 @@ public final class Lease {
     private final ClusterMapCache maps;
     private final CoordinatorLocator coordinator;
     private final LongSupplier handles;
+    private final AttemptLog attempts;
     private final Consumer<CallFailure> giveUp;
 
     private State state = State.OUTSIDE;
@@ -73,12 +77,14 @@ public final class Lease {
             ClusterMapCache maps,
             CoordinatorLocator coordinator,
             LongSupplier handles,
+            AttemptLog attempts,
             Consumer<CallFailure> giveUp) {
         this.loop = loop;
         this.encoder = encoder;
         this.maps = maps;
         this.coordinator = coordinator;
         this.handles = handles;
+        this.attempts = attempts;
         this.giveUp = giveUp;
     }
 
@@ -150,7 +156,10 @@ public final class Lease {
                                 nonce, name, leaseMs, maps.routes().map().cluster()));
             case JOINED -> {
                 renewNs = loop.now() + (leaseMs > 0 ? Math.min(RENEW_NS, leaseMs * MS / 4) : RENEW_NS);
-                send(node, new RenewMessage(handles.getAsLong()));
+                Writer frame = encoder.frame(Refs.DIRECTORY, new RenewMessage(handles.getAsLong()));
+                AttemptCounts counts = attempts.take();
+                if (counts != AttemptCounts.NONE) counts.write(frame);
+                node.send(frame);
             }
             case LEAVING, STANDING_IN -> send(node, farewell);
             case OUTSIDE, GONE -> {}

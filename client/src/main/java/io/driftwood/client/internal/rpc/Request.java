@@ -14,6 +14,7 @@ import io.driftwood.wire.Refs;
 import io.driftwood.wire.RequestKind;
 import io.driftwood.wire.RequestPlace;
 import io.driftwood.wire.Writer;
+import io.driftwood.wire.activity.Culprit;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.Set;
@@ -83,6 +84,9 @@ public abstract class Request {
 
     /** Whether its targets have been looked up since they last seemed to be on different shards. */
     boolean located;
+
+    /** What it last conflicted on, or waited for. */
+    protected @Nullable Culprit culprit;
 
     /** Those of the hints when it began to be located. */
     int clearings;
@@ -465,6 +469,16 @@ public abstract class Request {
     final long targetAimedAt(long location) {
         for (int i = 0; i < count; i++) if (use(i) == Use.TARGET && aim(i) == location) return heldRef(i);
         return Refs.NULL;
+    }
+
+    /** Takes the end of a reply that has turned it down, which names a culprit from protocol 11 on. */
+    final void blame(Reader in) {
+        Culprit found = in.remaining() < Culprit.BYTES ? null : Culprit.read(in);
+        if (found == null || found.object() == Refs.NULL) culprit = null;
+        else {
+            long home = targetAimedAt(found.object());
+            culprit = home == Refs.NULL ? found : found.at(home);
+        }
     }
 
     protected final boolean writes() {

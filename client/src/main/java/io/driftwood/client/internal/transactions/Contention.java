@@ -118,7 +118,7 @@ public final class Contention {
         if (write == null) return null;
         Obstacle queue = new Obstacle.OwnQueue(write.claimed());
         lost(changes, queue);
-        return QUEUEING.at(queue);
+        return QUEUEING.at(queue).blaming(Blame.of(write, changes));
     }
 
     void committedIn(long tookNs) {
