@@ -1,37 +1,21 @@
 package io.driftwood.admin;
 
-import io.driftwood.client.View;
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.driftwood.admin.json.ValueWriter;
 import io.driftwood.client.typed.Component;
+import io.driftwood.client.typed.HeapType;
 import io.driftwood.wire.Bytes;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Refs;
-import io.driftwood.wire.Writer;
+import java.io.IOException;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** An object's fields, read from its bytes. */
 public record ObjectImage(byte[] image) {
-    public static ObjectImage of(View view) {
-        Writer out = new Writer()
-                .i64(ObjectLayout.header(view.type(), view.refCount(), view.longCount(), view.bytesCount()));
-        for (int field = 0; field < view.refCount(); field++) out.i64(view.getId(field));
-        for (int field = 0; field < view.longCount(); field++) out.i64(view.getLong(field));
-        List<byte[]> blobs =
-                IntStream.range(0, view.bytesCount()).mapToObj(view::getBytes).toList();
-        int end = 0;
-        for (byte[] blob : blobs) {
-            end += blob.length;
-            out.i32(end);
-        }
-        for (byte[] blob : blobs) out.raw(blob, 0, blob.length);
-        return new ObjectImage(out.toArray());
-    }
-
     private long header() {
         return Bytes.i64(image, 0);
     }
@@ -74,37 +58,36 @@ public record ObjectImage(byte[] image) {
         return plain instanceof Long code ? (Object) (char) code.intValue() : plain;
     }
 
-    /** All of it, as the maps, lists and plain values that JSON is written from. */
-    public Map<String, @Nullable Object> toTree(long self, Types types) {
-        Map<String, @Nullable Object> tree = new LinkedHashMap<>();
-        tree.put("ref", Refs.format(self));
+    /** All of it, as a JSON object. A handle is an id, or inside a value its index in the list that {@code NAME.handles} names. */
+    public void write(Types types, ValueWriter values, JsonGenerator out) throws IOException {
+        out.writeStartObject();
         int type = ObjectLayout.type(header());
         if (type == ObjectLayout.FORWARDER) {
-            tree.put("movedTo", refText(0));
-            return tree;
+            out.writeStringField("movedTo", refText(0));
+        } else if (types.components(type).isEmpty()) {
+            out.writeStringField("type", types.name(type));
+            out.writePOJOField("refs", each(ObjectLayout.refs(header()), this::refText));
+            out.writePOJOField("longs", each(ObjectLayout.longs(header()), this::number));
+            out.writePOJOField("bytes", each(ObjectLayout.blobs(header()), this::bytes));
+        } else {
+            out.writeStringField("type", types.name(type));
+            out.writeObjectFieldStart("fields");
+            for (Component component : types.components(type)) if (has(component)) write(component, values, out);
+            out.writeEndObject();
         }
-        tree.put("type", types.name(type));
-        if (types.components(type).isEmpty()) {
-            tree.put("refs", each(ObjectLayout.refs(header()), this::refText));
-            tree.put("longs", each(ObjectLayout.longs(header()), this::number));
-            tree.put("bytes", each(ObjectLayout.blobs(header()), this::bytes));
-            return tree;
-        }
-        Map<String, @Nullable Object> fields = new LinkedHashMap<>();
-        for (Component component : types.components(type)) if (has(component)) put(component, fields);
-        tree.put("fields", fields);
-        return tree;
+        out.writeEndObject();
     }
 
-    private void put(Component component, Map<String, @Nullable Object> fields) {
+    private void write(Component component, ValueWriter values, JsonGenerator out) throws IOException {
+        out.writeFieldName(component.name());
         if (component.longField() != Component.NONE) {
-            fields.put(component.name(), component.valueOf(number(component.longField())));
+            values.value(HeapType.parse(component.type()), component.valueOf(number(component.longField())), out);
         } else if (component.bytesField() == Component.NONE) {
-            fields.put(component.name(), refText(component.refField()));
+            out.writeString(refText(component.refField()));
         } else {
-            fields.put(component.name(), contents(component));
+            values.value(HeapType.parse(component.type()), contents(component), out);
             if (ref(component.refField()) != Refs.NULL)
-                fields.put(component.name() + ".handles", refText(component.refField()));
+                out.writeStringField(component.name() + ".handles", refText(component.refField()));
         }
     }
 

@@ -1,94 +1,98 @@
 package io.driftwood.cli;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.module.SimpleModule;
-import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
+import static java.util.Objects.requireNonNull;
+
+import io.driftwood.admin.ClusterOptions;
 import io.driftwood.admin.CommandException;
+import io.driftwood.client.Driftwood;
+import io.driftwood.client.Scope;
 import io.driftwood.embedded.OpenBackup;
-import java.io.BufferedOutputStream;
-import java.io.IOException;
-import java.io.PrintStream;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
-import java.time.Duration;
-import java.time.temporal.Temporal;
-import java.util.Map;
 import java.util.function.Consumer;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "export", description = "Prints a backup's named roots, and all that they lead to, as lines of JSON.")
+@Command(name = "export", description = "Prints a map, or all that a backup's roots lead to, as lines of JSON.")
 final class ExportCommand implements Runnable {
-    @Option(names = "--from", required = true, paramLabel = "DIR", description = "What `backup` made.")
-    private Path from = Path.of("");
-
-    @Option(names = "--map", paramLabel = "ROOT", description = "Prints that map's keys and values instead.")
+    @Option(names = "--map", paramLabel = "ROOT", description = "Prints that map's entries, as `import` takes them.")
     private @Nullable String map;
+
+    @Option(names = "--from", paramLabel = "DIR", description = "What `backup` made. Default: the running cluster.")
+    private @Nullable Path from;
 
     @Option(names = "--since", paramLabel = "DIR", description = "An earlier backup. Prints only what differs from it.")
     private @Nullable Path since;
 
-    private final ObjectMapper json = new ObjectMapper()
-            .registerModule(new SimpleModule()
-                    .addSerializer(Temporal.class, ToStringSerializer.instance)
-                    .addSerializer(Duration.class, ToStringSerializer.instance));
+    @Mixin
+    private ClusterOptions.WithName cluster = new ClusterOptions.WithName();
 
     private final MessageDigest sha = newDigest();
 
     @Override
     public void run() {
-        var out = new PrintStream(new BufferedOutputStream(System.out, 1 << 16), false, StandardCharsets.UTF_8);
+        if (from == null) {
+            if (map == null || since != null)
+                throw new CommandException(
+                        since == null ? "give --map, or a backup with --from" : "--since needs --from");
+            try (Driftwood heap = cluster.visit()) {
+                LinePrinter.print(out -> exportMap(heap, out::line));
+            }
+            return;
+        }
         try (OpenBackup later = OpenBackup.open(from);
                 OpenBackup earlier = since == null ? null : OpenBackup.open(since)) {
-            if (earlier == null) exportLater(later, each -> out.println(line(each)));
-            else printChanges(earlier, later, out);
+            LinePrinter.print(out -> {
+                if (earlier == null) export(later, out::line);
+                else printChanges(earlier, later, out);
+            });
         }
-        out.flush();
-        if (System.out.checkError())
-            throw new CommandException("the export is not whole, since its output could not be written");
     }
 
-    /** False if it lacks the map. */
-    private boolean export(OpenBackup backup, Consumer<Map<String, @Nullable Object>> out) {
-        var lines = new ExportLines(backup, out);
-        if (map != null) return lines.ofMap(map);
-        lines.ofHeap();
-        return true;
+    private void export(OpenBackup backup, Consumer<JsonLine> out) {
+        if (map == null) new ExportLines(backup, out).ofHeap();
+        else exportMap(backup.heap(), out);
     }
 
-    private void exportLater(OpenBackup backup, Consumer<Map<String, @Nullable Object>> out) {
-        if (!export(backup, out)) throw new CommandException(from + " has no root '" + map + "'");
+    private void exportMap(Driftwood heap, Consumer<JsonLine> out) {
+        try (MapLines lines = MapLines.open(heap, requireNonNull(map))) {
+            lines.map().entries.forEach(entry -> out.accept(lines.lineOf(entry)));
+        }
     }
 
     /** It keeps only digests in memory, and goes through the earlier backup twice instead. */
-    private void printChanges(OpenBackup earlier, OpenBackup later, PrintStream out) {
+    private void printChanges(OpenBackup earlier, OpenBackup later, LinePrinter out) {
         var oldLines = new LongHashSet();
         var subjects = new LongHashSet();
-        export(earlier, each -> oldLines.add(digest(line(each))));
-        exportLater(later, each -> {
-            subjects.add(digest(subjectOf(each).toString()));
-            String text = line(each);
-            if (!oldLines.contains(digest(text))) out.println(text);
+        boolean wasThere;
+        try (Scope scope = earlier.heap().scope()) {
+            wasThere = map == null || scope.getRoot(map) != null;
+        }
+        if (wasThere)
+            export(earlier, each -> {
+                oldLines.add(digest(each));
+                out.passOver();
+            });
+        export(later, each -> {
+            subjects.add(digest(each.gone()));
+            if (oldLines.contains(digest(each))) out.passOver();
+            else out.line(each);
         });
-        export(earlier, each -> {
-            var subject = subjectOf(each);
-            if (!subjects.contains(digest(subject.toString())))
-                out.println(line(ExportLines.line(subject.getKey(), subject.getValue(), "gone", true)));
-        });
+        if (wasThere)
+            export(earlier, each -> {
+                if (subjects.contains(digest(each.gone()))) out.passOver();
+                else out.line(each.gone());
+            });
     }
 
-    private static Map.Entry<String, @Nullable Object> subjectOf(Map<String, @Nullable Object> line) {
-        return line.entrySet().iterator().next();
-    }
-
-    private long digest(String text) {
-        return ByteBuffer.wrap(sha.digest(text.getBytes(StandardCharsets.UTF_8)))
+    private long digest(JsonLine line) {
+        return ByteBuffer.wrap(sha.digest(line.toString().getBytes(StandardCharsets.UTF_8)))
                 .getLong();
     }
 
@@ -97,14 +101,6 @@ final class ExportCommand implements Runnable {
             return MessageDigest.getInstance("SHA-256");
         } catch (NoSuchAlgorithmException e) {
             throw new IllegalStateException(e);
-        }
-    }
-
-    private String line(Object value) {
-        try {
-            return json.writeValueAsString(value);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
         }
     }
 }

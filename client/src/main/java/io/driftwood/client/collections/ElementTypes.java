@@ -1,6 +1,7 @@
 package io.driftwood.client.collections;
 
 import io.driftwood.client.Scope;
+import io.driftwood.client.typed.Classless;
 import io.driftwood.client.typed.Declaration;
 import io.driftwood.client.typed.DeclarationException;
 import java.util.function.Function;
@@ -16,7 +17,10 @@ final class ElementTypes {
 
     /** Refuses a type that no object can have, before a collection is made for it. */
     static String nameOf(Class<?> type) {
-        if (type != Object.class && !type.isRecord() && !(type.isInterface() && type.isSealed()))
+        if (type != Object.class
+                && type != Classless.class
+                && !type.isRecord()
+                && !(type.isInterface() && type.isSealed()))
             throw new DeclarationException("a collection holds records, or a sealed interface of them, and not "
                     + type.getTypeName() + ". Wrap it in a record");
         return Declaration.nameOf(type);
@@ -24,7 +28,7 @@ final class ElementTypes {
 
     /** A record may have grown into a sealed interface, and older programs go on, so a wider or a narrower type will do. */
     static void expect(Scope scope, String remembered, Class<?> type) {
-        if (type == Object.class || remembered.equals(Object.class.getName())) return;
+        if (type == Object.class || type == Classless.class || remembered.equals(Object.class.getName())) return;
         if (reaches(type, Class::getPermittedSubclasses, remembered)) return;
         if (reaches(type, Class::getInterfaces, remembered)) return;
         if (Declaration.isOneOf(scope, type, remembered)) return;

@@ -34,14 +34,14 @@ public final class Index<V, I> {
     public interface Key<V, I extends @Nullable Object> extends Function<V, I>, Serializable {}
 
     private Index(String name, Class<I> keyType, KeyPath path, boolean isDerived) {
-        this(name, keyType, path, isDerived, false);
+        this(name, KeyCodec.forIndex(keyType), path, isDerived, false);
     }
 
-    private Index(String name, Class<I> keyType, KeyPath path, boolean isDerived, boolean isCovering) {
+    Index(String name, KeyCodec<I> codec, KeyPath path, boolean isDerived, boolean isCovering) {
         if (!name.matches("[\\w.$/-]{1,100}"))
             throw new DeclarationException("the name '" + name + "' must be 1 to 100 letters, digits and _.$/-");
         this.name = name;
-        this.codec = KeyCodec.forIndex(keyType);
+        this.codec = codec;
         this.path = path;
         this.isDerived = isDerived;
         this.isCovering = isCovering;
@@ -92,7 +92,7 @@ public final class Index<V, I> {
      * such an index, and by default only one that changes the key does. So use it for a map that is searched more often than it is written.
      */
     public Index<V, I> covering() {
-        return new Index<>(name, codec.type(), path, isDerived, true);
+        return new Index<>(name, codec, path, isDerived, true);
     }
 
     private Index<V, I> asDerived() {

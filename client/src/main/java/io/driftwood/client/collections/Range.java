@@ -86,7 +86,13 @@ public final class Range<K> {
         return upTo(Bound.at(key, false));
     }
 
-    private Range<K> upTo(Bound end) {
+    Range<K> from(Bound start) {
+        return low != null && Keys.isBelow(start.inTree(), low.inTree())
+                ? this
+                : new Range<>(start, high, isDescending);
+    }
+
+    Range<K> upTo(Bound end) {
         return high != null && Keys.isBelow(high.inTree(), end.inTree()) ? this : new Range<>(low, end, isDescending);
     }
 

@@ -44,6 +44,18 @@ public record Component(String name, String type, int refField, int longField, i
         return declaration.substring(declaration.lastIndexOf(' ') + 1);
     }
 
+    /** {@code Map<A,List<B>>} has {@code A} and {@code List<B>}. */
+    static List<String> argumentsOf(String type) {
+        int start = type.indexOf('<') + 1;
+        int end = type.length() - 1;
+        for (int at = start, depth = 0; at < end; at++) {
+            char next = type.charAt(at);
+            if (next == ',' && depth == 0) return List.of(type.substring(start, at), type.substring(at + 1, end));
+            depth += next == '<' ? 1 : next == '>' ? -1 : 0;
+        }
+        return List.of(type.substring(start, end));
+    }
+
     /** What its long field stands for. */
     public Object valueOf(long bits) {
         return switch (type) {

@@ -116,6 +116,7 @@ public final class Schema {
 
     /** A record as the untyped calls take it. If it was read with more than it has a place for, the draft has that too. */
     public Draft encode(Object value) {
+        if (value instanceof PlainRecord plain) return plain.draft();
         RecordLayout layout = layoutFor(value);
         return layout.draft(value, number(layout), heap);
     }
@@ -125,6 +126,7 @@ public final class Schema {
      * after it has returned to its caller.
      */
     public static <T> T copyOf(Class<T> type, T record) {
+        if (record instanceof PlainRecord) return record;
         return type.cast(RecordLayout.of(record.getClass()).copyOf(record));
     }
 
@@ -141,7 +143,9 @@ public final class Schema {
      * record holds another, or a number that reads rounded once it has been widened, or if a newer program declared it first.
      */
     public boolean isFlat(Object value) {
-        return layoutFor(value).isFlat();
+        return value instanceof PlainRecord plain
+                ? plain.isFlat()
+                : layoutFor(value).isFlat();
     }
 
     /** A record from what an untyped call read. If it has lists, the call must have followed them. */
@@ -150,6 +154,7 @@ public final class Schema {
     }
 
     <T> T decode(View view, Lists lists, Class<T> expected) {
+        if (expected == Classless.class) return expected.cast(new Classless.Found(view));
         TypeNumbers known = numbers.currentFor(view.type());
         RecordLayout layout = known.layoutOf(view.type());
         if (layout != null && expected.isAssignableFrom(layout.type))
@@ -209,8 +214,11 @@ public final class Schema {
 
     /** For collections: whether this reference field of a record is for one of its lists, and not for a handle. */
     public boolean isListField(View record, int field) {
-        for (int list : listFields(record)) if (list == field) return true;
-        return false;
+        TypeRegistry.Entry declared = numbers.current().entryOf(record.type());
+        return declared != null
+                && Component.layOut(declared.fields()).stream()
+                        .anyMatch(each ->
+                                each.refField() == field && Kind.of(each.type()).takesList());
     }
 
     /** None, for an object of a type that is not declared here. */

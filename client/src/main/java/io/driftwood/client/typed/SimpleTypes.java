@@ -36,6 +36,7 @@ final class SimpleTypes {
             List.of("BigInteger", "BigDecimal"));
 
     private static final Map<Class<?>, ValueType> BY_CLASS = new HashMap<>();
+    private static final Map<String, ValueType> BY_NAME = new HashMap<>();
 
     static {
         for (Class<?> plain : List.of(
@@ -72,12 +73,19 @@ final class SimpleTypes {
         addPrimitive(long.class, 0L);
         addPrimitive(float.class, 0f);
         addPrimitive(double.class, 0d);
+        BY_CLASS.values().forEach(type -> BY_NAME.put(type.declaration(), type));
     }
 
     private SimpleTypes() {}
 
     static @Nullable ValueType of(Class<?> type) {
         return BY_CLASS.get(type);
+    }
+
+    static ValueType named(String declaration) {
+        ValueType type = BY_NAME.get(declaration);
+        if (type == null) throw new DeclarationException("the type " + declaration + " is of a later release");
+        return type;
     }
 
     /** Whether one declaration is the other, or the other with some of its numbers made wider. */

@@ -9,6 +9,7 @@ import io.driftwood.client.Ref;
 import io.driftwood.client.View;
 import java.util.AbstractList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -67,7 +68,7 @@ record StoredFields(
                 .toList();
     }
 
-    CompletableFuture<List<Ref>> list(int field, BiFunction<Ref, ReadPath, CompletableFuture<View>> read) {
+    private CompletableFuture<List<Ref>> list(int field, BiFunction<Ref, ReadPath, CompletableFuture<View>> read) {
         List<Ref> atHand = listsAtHand.apply(field);
         if (atHand != null) return completedFuture(atHand);
         Ref list = refs.apply(field);
@@ -77,7 +78,17 @@ record StoredFields(
     }
 
     /** The {@link PlainValues} that the record would be if it were nested. Each is decoded when it is asked for. */
-    List<?> asPlain(List<Component> components, Map<Integer, CompletableFuture<List<Ref>>> lists) {
+    CompletableFuture<List<?>> asPlain(
+            List<Component> components, BiFunction<Ref, ReadPath, CompletableFuture<View>> read) {
+        Map<Integer, CompletableFuture<List<Ref>>> lists = new HashMap<>();
+        for (Component each : components)
+            if (each.refField() != Component.NONE && Kind.of(each.type()).takesList())
+                lists.put(each.refField(), list(each.refField(), read));
+        return CompletableFuture.allOf(lists.values().toArray(CompletableFuture[]::new))
+                .thenApply(all -> withLists(components, lists));
+    }
+
+    private List<?> withLists(List<Component> components, Map<Integer, CompletableFuture<List<Ref>>> lists) {
         return new AbstractList<@Nullable Object>() {
             @Override
             public @Nullable Object get(int position) {

@@ -8,7 +8,6 @@ import io.driftwood.client.Ref;
 import io.driftwood.client.Scope;
 import io.driftwood.client.View;
 import io.driftwood.client.WrongTypeException;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -106,30 +105,24 @@ public final class StoredRecords {
 
     /** @param read is asked for the lists of handles that did not come with it */
     public CompletableFuture<StoredObject> of(View object, BiFunction<Ref, ReadPath, CompletableFuture<View>> read) {
-        return schema.withTypes(completedFuture(object)).thenCompose(same -> of(StoredFields.of(object), read));
+        return schema.withTypes(completedFuture(object)).thenCompose(same -> of(StoredFields.of(object), null, read));
     }
 
     /** The object that a draft will become. */
     public CompletableFuture<StoredObject> of(Draft draft, BiFunction<Ref, ReadPath, CompletableFuture<View>> read) {
-        return of(StoredFields.of(draft.rows()), read);
+        return of(StoredFields.of(draft.rows()), draft, read);
     }
 
     private CompletableFuture<StoredObject> of(
-            StoredFields fields, BiFunction<Ref, ReadPath, CompletableFuture<View>> read) {
+            StoredFields fields, @Nullable Draft draft, BiFunction<Ref, ReadPath, CompletableFuture<View>> read) {
         Lines known = lines;
         String name = known.nameOf(fields.type());
         if (name == null)
             throw new WrongTypeException("expected a record, but the heap has no declaration of type " + fields.type());
         List<Component> components = known.at(fields.type() - TypeRegistry.FIRST_NUMBER);
         RecordLayout own = schema.layoutOfType(fields.type());
-        Map<Integer, CompletableFuture<List<Ref>>> lists = new HashMap<>();
-        for (Component each : components)
-            if (each.refField() != Component.NONE && Kind.of(each.type()).takesList())
-                lists.put(each.refField(), fields.list(each.refField(), read));
-        return CompletableFuture.allOf(lists.values().toArray(CompletableFuture[]::new))
-                .thenApply(all -> new StoredObject(
-                        new StoredRecord(name, components, fields.asPlain(components, lists), known),
-                        fields.isImmutable(),
-                        own));
+        return fields.asPlain(components, read)
+                .thenApply(plain -> new StoredObject(
+                        new StoredRecord(name, components, plain, known), fields.isImmutable(), own, draft));
     }
 }

@@ -45,7 +45,7 @@ public final class StoredValue {
         boolean isOptional = type.startsWith(OPTIONAL);
         this.holder = holder;
         this.component = component;
-        this.type = isOptional ? argumentsOf(type).get(0) : type;
+        this.type = isOptional ? Component.argumentsOf(type).get(0) : type;
         this.plain = plain instanceof Blank ? null : plain;
         this.lines = lines;
         readsAsEmpty = plain == Blank.ADDED_LATER && !isOptional;
@@ -92,7 +92,7 @@ public final class StoredValue {
         if (!isMap && !type.startsWith("List<") && !type.startsWith("Set<")) throw isNo("a List, a Set or a Map");
         String element = isMap
                 ? ENTRY + type.substring("Map<".length())
-                : argumentsOf(type).get(0);
+                : Component.argumentsOf(type).get(0);
         if (isSpecimen) return List.of(new StoredValue(holder, component + "[]", element, Blank.SPECIMEN, lines));
         List<?> all = plain == null ? List.of() : (List<?>) plain;
         List<StoredValue> elements = new ArrayList<>(all.size());
@@ -105,7 +105,7 @@ public final class StoredValue {
     /** Whichever record it holds. */
     public @Nullable StoredRecord record() {
         if (type.startsWith(ENTRY)) {
-            List<String> types = argumentsOf(type);
+            List<String> types = Component.argumentsOf(type);
             List<Component> both = Component.layOut(List.of(types.get(0) + " key", types.get(1) + " value"));
             return new StoredRecord(toString(), both, (List<?>) plain, lines);
         }
@@ -125,18 +125,6 @@ public final class StoredValue {
                 && !lines.recordsOf(Component.nameIn(type)).contains(name)) throw isNo(RECORD + name);
         StoredRecord held = isSpecimen ? lines.specimen(name) : record();
         return held != null && held.toString().equals(name) ? held : null;
-    }
-
-    /** {@code Map<A,List<B>>} has {@code A} and {@code List<B>}. */
-    private static List<String> argumentsOf(String type) {
-        int start = type.indexOf('<') + 1;
-        int end = type.length() - 1;
-        for (int at = start, depth = 0; at < end; at++) {
-            char next = type.charAt(at);
-            if (next == ',' && depth == 0) return List.of(type.substring(start, at), type.substring(at + 1, end));
-            depth += next == '<' ? 1 : next == '>' ? -1 : 0;
-        }
-        return List.of(type.substring(start, end));
     }
 
     private DeclarationException isNo(String wanted) {

@@ -75,7 +75,7 @@ sealed interface Structure {
     }
 
     /** For a value whose type is not known, or has no parts. An array has no equality of its own. */
-    private static Object lookOfAny(Object plain) {
+    static Object lookOfAny(Object plain) {
         if (plain instanceof byte[] bytes) return ByteBuffer.wrap(bytes);
         if (!(plain instanceof List<?> list)) return plain;
         List<@Nullable Object> looks = new ArrayList<>();

@@ -178,6 +178,10 @@ final class TypeRegistry {
             return constants(Math.max(original, fields.subList(0, latest).lastIndexOf(NEXT_VERSION)));
         }
 
+        List<String> constants() {
+            return constants(fields.size());
+        }
+
         private List<String> constants(int end) {
             return fields.stream()
                     .limit(end)

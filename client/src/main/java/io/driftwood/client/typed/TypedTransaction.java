@@ -192,6 +192,7 @@ public final class TypedTransaction implements Context {
     }
 
     private CompletableFuture<Draft> replacing(View old, Object value) {
+        if (value instanceof PlainRecord plain) return plain.draftOver(old, tx::readAsync);
         return rewrites()
                 .replacing(old, schema.layoutFor(value), value)
                 .thenApply(merged -> merged != null ? merged : schema.encode(value));

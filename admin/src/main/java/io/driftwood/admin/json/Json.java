@@ -1,0 +1,74 @@
+package io.driftwood.admin.json;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.core.StreamWriteFeature;
+import com.fasterxml.jackson.core.json.JsonReadFeature;
+import com.fasterxml.jackson.databind.DeserializationContext;
+import com.fasterxml.jackson.databind.JsonDeserializer;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.ObjectReader;
+import com.fasterxml.jackson.databind.module.SimpleModule;
+import io.driftwood.wire.Limit;
+import java.io.IOException;
+import java.io.StringWriter;
+import java.io.UncheckedIOException;
+import java.math.BigDecimal;
+
+/** Jackson, set up to lose no digit. */
+public final class Json {
+    /** The member that says which record an object is. No component can have this name. */
+    public static final String TYPE = "@type";
+
+    public static final JsonFactory FACTORY = JsonFactory.builder()
+            .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+            .enable(StreamWriteFeature.USE_FAST_DOUBLE_WRITER)
+            .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
+            .streamReadConstraints(StreamReadConstraints.builder()
+                    .maxNumberLength(3 * Limit.OBJECT_BYTES.max())
+                    .maxNameLength(Limit.OBJECT_BYTES.max())
+                    .build())
+            .build();
+
+    /** It gives maps, lists, strings, booleans, numbers and nulls. */
+    public static final ObjectReader TREES = new ObjectMapper(FACTORY)
+            .registerModule(new SimpleModule().addDeserializer(Number.class, new ExactNumbers()))
+            .readerFor(Object.class);
+
+    /** Something that can be written as JSON. */
+    public interface Writing {
+        void to(JsonGenerator out) throws IOException;
+    }
+
+    private Json() {}
+
+    /** Whether a word is a record's whole name, or an ending of that. */
+    public static boolean isNameOf(String word, String record) {
+        return record.equals(word) || record.endsWith("." + word) || record.endsWith("$" + word);
+    }
+
+    public static String text(Writing value) {
+        var text = new StringWriter();
+        try (JsonGenerator out = FACTORY.createGenerator(text)) {
+            value.to(out);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return text.toString();
+    }
+
+    /** A fraction is a decimal, since only its place can say whether it is a double. But no decimal is minus zero, or not a number. */
+    private static final class ExactNumbers extends JsonDeserializer<Number> {
+        @Override
+        public Number deserialize(JsonParser in, DeserializationContext context) throws IOException {
+            if (in.hasToken(JsonToken.VALUE_NUMBER_INT)) return in.getNumberValue();
+            if (in.isNaN()) return in.getDoubleValue();
+            BigDecimal exact = in.getDecimalValue();
+            return exact.signum() == 0 && in.getText().startsWith("-") ? (Number) Double.valueOf(-0.0) : exact;
+        }
+    }
+}

@@ -1,0 +1,71 @@
+package io.driftwood.cli;
+
+import com.fasterxml.jackson.core.JsonParser;
+import io.driftwood.admin.ClusterOptions;
+import io.driftwood.admin.CommandException;
+import io.driftwood.admin.json.Json;
+import io.driftwood.client.Driftwood;
+import java.io.FileInputStream;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "import", description = "Puts entries in a map, from lines of JSON such as `export --map` prints.")
+final class ImportCommand implements Runnable {
+    @Parameters(paramLabel = "FILE", description = "Or - for standard input.")
+    private Path file = Path.of("");
+
+    @Option(names = "--map", required = true, paramLabel = "ROOT", description = "The map's name.")
+    private String name = "";
+
+    @Option(
+            names = "--like",
+            paramLabel = "ROOT",
+            description = "If there is no such map, makes one with this one's types, and no index.")
+    private @Nullable String like;
+
+    @Option(names = "--check", description = "Only checks the lines, and stores nothing.")
+    private boolean onlyChecks;
+
+    @Option(names = "--widened", description = "Programs have widened numbers, so take those that need it.")
+    private boolean isWidened;
+
+    @Mixin
+    private ClusterOptions.WithName cluster = new ClusterOptions.WithName();
+
+    @Override
+    public void run() {
+        boolean isPiped = file.toString().equals("-");
+        String source = isPiped ? "the input" : file.toString();
+        try (InputStream in = isPiped ? System.in : new FileInputStream(file.toFile());
+                JsonParser parser = Json.FACTORY.createParser(in);
+                Driftwood heap = cluster.visit();
+                MapLines target = MapLines.open(heap, mapIn(heap))) {
+            System.out.println(new MapImport(target, new EntryInput(parser, source), isWidened, onlyChecks).run());
+        } catch (FileNotFoundException e) {
+            throw new CommandException("can't read " + e.getMessage());
+        } catch (IOException e) {
+            throw new CommandException("can't read " + source + ": " + e.getMessage());
+        }
+    }
+
+    private String mapIn(Driftwood heap) {
+        try (var scope = heap.scope()) {
+            if (scope.getRoot(name) != null) return name;
+        }
+        if (like == null)
+            throw new CommandException("there is no root '" + name + "'. Have a program open the map, which declares"
+                    + " its types, or name another that has them with --like");
+        if (onlyChecks) return like;
+        try (MapLines other = MapLines.open(heap, like)) {
+            other.map().makeAnother(name);
+        }
+        return name;
+    }
+}

@@ -1,0 +1,183 @@
+package io.driftwood.cli;
+
+import io.driftwood.admin.CommandException;
+import io.driftwood.admin.Units;
+import io.driftwood.admin.json.Json;
+import io.driftwood.admin.json.ValueReader;
+import io.driftwood.admin.json.ValueWriter;
+import io.driftwood.client.BadArgumentException;
+import io.driftwood.client.DriftwoodException;
+import io.driftwood.client.Ref;
+import io.driftwood.client.collections.PlainMap;
+import io.driftwood.client.typed.Classless;
+import io.driftwood.client.typed.PlainRecord;
+import io.driftwood.client.typed.TypedScope;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import org.agrona.collections.LongHashSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One import, which has the effect of its entries in their order. It is a series of loads, each of which ends before the next begins. A load
+ * keeps only the last entry for a key, so it ends early at one that removes a key, or that gives a part of a value which the load has.
+ */
+final class MapImport {
+    /** It bounds what is remembered of keys and handles, and what a failure leaves in doubt. */
+    private static final int MAX_LOAD_KEYS = 2_000_000;
+
+    private final MapLines target;
+    private final PlainMap map;
+    private final EntryInput input;
+    private final boolean isWidened;
+    private final boolean onlyChecks;
+    private final ProgressLines progress = new ProgressLines();
+    private final LongHashSet keysInLoad = new LongHashSet();
+
+    /** It keeps the handles of the load's values. */
+    private TypedScope scope;
+
+    /** What has been read, and is for the next load. */
+    private @Nullable Change waiting;
+
+    private @Nullable String badLine;
+    private boolean hasEnded;
+    private long read;
+    private long stored;
+    private long removed;
+    private long savedOfLoad;
+
+    /** @param value null to remove the key */
+    private record Change(
+            Object key, long keyHash, @Nullable PlainRecord value, String place) {}
+
+    MapImport(MapLines target, EntryInput input, boolean isWidened, boolean onlyChecks) {
+        this.target = target;
+        this.map = target.map();
+        this.input = input;
+        this.isWidened = isWidened;
+        this.onlyChecks = onlyChecks;
+        scope = target.schema().scope();
+    }
+
+    /** Gives what it has done, in words. */
+    String run() {
+        try {
+            for (Change change = next(); change != null; change = next()) {
+                if (!onlyChecks) step(change);
+                if (waiting != null) continue;
+                scope.close();
+                scope = target.schema().scope();
+            }
+        } finally {
+            scope.close();
+        }
+        if (badLine == null)
+            return onlyChecks ? "All " + entries(read) + " are good. Nothing was stored." : done() + ".";
+        throw new CommandException(
+                badLine + "\n"
+                        + (stored + removed == 0
+                                ? "Nothing was stored."
+                                : done()
+                                        + ": all that come before that line, and none after. Mend it, and import the file again."));
+    }
+
+    private String done() {
+        return "Stored " + entries(stored) + (removed == 0 ? "" : ", and removed " + Units.count(removed, "key"));
+    }
+
+    private static String entries(long count) {
+        return Units.count(count) + (count == 1 ? " entry" : " entries");
+    }
+
+    private void step(Change first) {
+        savedOfLoad = 0;
+        try {
+            if (first.value != null) load(first);
+            else if (map.entries.remove(scope, first.key) != null) removed++;
+        } catch (DriftwoodException e) {
+            String doubt = e.mayHaveTakenEffect()
+                    ? " So were at least " + Units.count(savedOfLoad) + " from there to " + input.place()
+                            + ", in no order."
+                    : " None was from there on.";
+            throw new CommandException("the import stopped: " + e.getMessage() + "\n" + done()
+                    + ": all that come before " + first.place + "." + doubt + " It is safe to import the file again.");
+        }
+    }
+
+    private void load(Change first) {
+        waiting = first;
+        keysInLoad.clear();
+        stored += map.entries.load(Stream.generate(this::nextOfLoad).takeWhile(Objects::nonNull), saved -> {
+            savedOfLoad = saved;
+            showProgress();
+        });
+        savedOfLoad = 0;
+    }
+
+    private Map.@Nullable Entry<Object, Classless> nextOfLoad() {
+        Change change = keysInLoad.size() < MAX_LOAD_KEYS ? next() : null;
+        if (change == null) return null;
+        if (change.value != null && (keysInLoad.add(change.keyHash) || change.value.isWhole()))
+            return Map.entry(change.key, change.value);
+        waiting = change;
+        return null;
+    }
+
+    private void showProgress() {
+        progress.show("%s entries read, and %s stored.", read, stored + savedOfLoad);
+    }
+
+    /** A bad line is the end, so that all before it are stored. */
+    private @Nullable Change next() {
+        Change change = waiting;
+        waiting = null;
+        if (change != null || hasEnded) return change;
+        try {
+            EntryInput.Given given = input.next();
+            hasEnded = given == null;
+            return given == null ? null : changeFor(given);
+        } catch (DriftwoodException e) {
+            badLine = input.place() + ": " + e.getMessage();
+            hasEnded = true;
+            return null;
+        }
+    }
+
+    private Change changeFor(EntryInput.Given given) {
+        Object key = readerFor(null).key(map.keyType(), given.key());
+        byte[] bytes = map.bytesOf(key);
+        var crc = new CRC32C();
+        crc.update(bytes);
+        PlainRecord value = given.value() == null ? null : readerFor(key).record("value", map.valueType, given.value());
+        if (value != null) {
+            map.checkGivesDerived(value);
+            var _ = value.draft().sizeBytes();
+        }
+        read++;
+        showProgress();
+        return new Change(key, (crc.getValue() << 32) ^ Arrays.hashCode(bytes), value, input.place());
+    }
+
+    /** An id is only a name. It can stand for a handle that the key's value has now, since reading that gives a real one. */
+    private ValueReader readerFor(@Nullable Object key) {
+        Map<Object, Ref> held = new HashMap<>();
+        return new ValueReader(target.types(), isWidened, (id, _) -> {
+            Classless now = key == null || !held.isEmpty() ? null : map.entries.get(scope, key);
+            if (now != null) {
+                ValueWriter writer = MapLines.writer(
+                        target.types(),
+                        scope.raw(),
+                        each -> held.put(each.objectId().toString(), each));
+                var _ = Json.text(out -> writer.object(MapLines.viewOf(now), map.valueType, out));
+            }
+            Ref handle = held.get(id);
+            if (handle != null) return handle;
+            throw new BadArgumentException(id + " is no handle that this key's value has now, and an import can't make"
+                    + " one from an id. Leave the component out, or make it null");
+        });
+    }
+}

@@ -1,0 +1,138 @@
+package io.driftwood.client.typed;
+
+import io.driftwood.client.ReadPath;
+import io.driftwood.client.Ref;
+import io.driftwood.client.Scope;
+import io.driftwood.client.View;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/** For tools: one reading of all that programs have declared, by which records are read and written with none of their classes. */
+public final class HeapTypes {
+    private final Map<Integer, Declared> byNumber = new HashMap<>();
+    private final Map<String, Declared> byName = new LinkedHashMap<>();
+    private final Map<String, Set<String>> alternatives = new HashMap<>();
+    private final Map<String, Set<String>> recordsByPlace = new ConcurrentHashMap<>();
+
+    /**
+     * A record, with every component that any program has declared.
+     *
+     * @param original how many of them all its objects have
+     * @param hasOtherNumbers see {@link TypeLines}
+     */
+    public record Declared(
+            int number,
+            String name,
+            boolean isImmutable,
+            int original,
+            boolean hasOtherNumbers,
+            List<Component> components,
+            List<HeapType> types) {
+        /** -1 if it has none. */
+        public int positionOf(String component) {
+            for (int at = 0; at < components.size(); at++)
+                if (components.get(at).name().equals(component)) return at;
+            return -1;
+        }
+
+        /** Whether the object has fields that were declared after this reading. */
+        public boolean isExceededBy(View object) {
+            int refs = 0;
+            int longs = 0;
+            int bytes = 0;
+            for (Component each : components) {
+                refs = Math.max(refs, each.refField() + 1);
+                longs = Math.max(longs, each.longField() + 1);
+                bytes = Math.max(bytes, each.bytesField() + 1);
+            }
+            return object.refCount() > refs || object.longCount() > longs || object.bytesCount() > bytes;
+        }
+
+        /** What to read along with one of its objects. */
+        public ReadPath path() {
+            ReadPath path = isImmutable ? ReadPath.NONE.immutable() : ReadPath.NONE;
+            for (Component each : components) if (takesList(each)) path = path.and(each.refField(), Lists.ALONE);
+            return path;
+        }
+
+        /** The plain values of an object's components. It asks for the lists of handles that did not come with it. */
+        public CompletableFuture<List<?>> valuesIn(
+                View object, BiFunction<Ref, ReadPath, CompletableFuture<View>> read) {
+            return StoredFields.of(object).asPlain(components, read);
+        }
+
+        private static boolean takesList(Component component) {
+            return Kind.of(component.type()).takesList();
+        }
+    }
+
+    private HeapTypes(List<TypeRegistry.Entry> entries) {
+        int number = TypeRegistry.FIRST_NUMBER - 1;
+        for (TypeRegistry.Entry entry : entries) {
+            number++;
+            if (entry.isSkipped()) continue;
+            if (entry.isEnum()) {
+                String name = entry.name().substring(TypeRegistry.Entry.ENUM.length());
+                alternatives
+                        .computeIfAbsent(name, same -> new LinkedHashSet<>())
+                        .addAll(entry.constants());
+                continue;
+            }
+            List<Component> components = Component.layOut(entry.fields());
+            Declared record = new Declared(
+                    number,
+                    entry.name(),
+                    entry.isImmutable(),
+                    entry.original(),
+                    TypeLines.linesOf(entries, entry.name()).length > 1,
+                    components,
+                    components.stream().map(each -> HeapType.parse(each.type())).toList());
+            byNumber.put(number, record);
+            byName.merge(
+                    record.name, record, (old, next) -> old.components.size() > next.components.size() ? old : next);
+        }
+    }
+
+    public static HeapTypes read(Scope scope) {
+        return new HeapTypes(TypeRegistry.read(scope));
+    }
+
+    public @Nullable Declared numbered(int type) {
+        return byNumber.get(type);
+    }
+
+    public @Nullable Declared named(String record) {
+        return byName.get(record);
+    }
+
+    public Collection<Declared> records() {
+        return byName.values();
+    }
+
+    /** An enum's constants. */
+    public Set<String> constantsOf(String name) {
+        return alternatives.getOrDefault(name, Set.of());
+    }
+
+    /** The records that may be where this type is declared. One that has been put in a sealed interface may have given way to any of that. */
+    public Set<String> recordsFor(String place) {
+        return recordsByPlace.computeIfAbsent(place, same -> {
+            if (place.equals(HeapType.ANY)) return byName.keySet();
+            Set<String> records = new LinkedHashSet<>(List.of(place));
+            records.addAll(constantsOf(place));
+            for (Set<String> sealed : alternatives.values())
+                if (sealed.contains(place) && byName.keySet().containsAll(sealed)) records.addAll(sealed);
+            records.retainAll(byName.keySet());
+            return records;
+        });
+    }
+}
