@@ -640,5 +640,5 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [full-channel-blames-the-loop](full-channel-blames-the-loop.md) | failures beside a full channel were reported as an overload | fixed |
 | [replaced-machine-goes-on](replaced-machine-goes-on.md) | a follower went on applying entries to a state that a copy had replaced | fixed |
 | [unasked-shard-hangs-the-mark](unasked-shard-hangs-the-mark.md) | a shard gave a cycle up while only the others were polled, and no cycle ever ended | fixed |
-| [full-link-deposes-coordinator](full-link-deposes-coordinator.md) | a flood of reads from many programs over a narrow link can cost the directory an election | open |
+| [full-link-deposes-coordinator](full-link-deposes-coordinator.md) | a flood of reads from many programs over a narrow link could cost the directory an election | fixed |
 | [lost-zone-keeps-directory-voter](lost-zone-keeps-directory-voter.md) | the directory kept a dead voter for good | fixed |

@@ -293,11 +293,16 @@ final class CreditPool {
         return 1.25 * targetNs + 2 * QUEUE_NS;
     }
 
-    /** Nobody was short of credit. So if round trips are long and steady, that is what the way takes. */
+    /**
+     * Nobody was short of credit. So if round trips are long and steady, that is what the way takes, unless more is in flight than the
+     * pool holds, at a rate that is new. Many sessions can fill a link while each seems light, since a reply stops counting as it leaves.
+     */
     private void noteAmple(long previousNs) {
         probe = null;
         shortRounds = 0;
-        steadyRounds = roundTripNs < 1.25 * previousNs && isQueueing(roundTripNs) ? steadyRounds + 1 : 0;
+        boolean isOwnQueue = !isOldRate() && usualBytesPerNs * roundTripNs > totalBytes();
+        boolean isSteady = roundTripNs < 1.25 * previousNs && isQueueing(roundTripNs) && !isOwnQueue;
+        steadyRounds = isSteady ? steadyRounds + 1 : 0;
         if (steadyRounds >= STEADY_ROUNDS) raiseTarget();
         if (isQueueing(roundTripNs) && steadyRounds < STEADY_ROUNDS) return;
         calmBytesPerNs += (usualBytesPerNs - calmBytesPerNs) / 8;
@@ -312,14 +317,17 @@ final class CreditPool {
         // The constant favours the smaller of the pools that have a link or a disk in common.
         windowBytes = Math.max(windowBytes / 2, usualBytesPerNs * ceilingNs() + STEP_BYTES);
         // A large probe could hold up a full link for as long as an election. But this rate has filled none before.
-        boolean isOldRate = usualBytesPerNs < 1.1 * calmBytesPerNs;
-        boolean isSafe = isOldRate || carriedShare * usualBytesPerNs * roundTripNs < BURST_BYTES;
+        boolean isSafe = isOldRate() || carriedShare * usualBytesPerNs * roundTripNs < BURST_BYTES;
         if (isLoopFull || !isSafe || roundTripNs < 0.8 * ceilingNs()) return;
         // Well over the ceiling, the window shrinks in every round, so a probe that has failed by chance must soon be
         // repeated.
         if (++shortRounds < (usualRoundTripNs > 1.25 * ceilingNs() ? STEADY_ROUNDS : roundsToProbe)) return;
         probe = new Probe(usualBytesPerNs, windowBytes, usualRoundTripNs);
         windowBytes = 2 * Math.max(windowBytes, usualBytesPerNs * roundTripNs);
+    }
+
+    private boolean isOldRate() {
+        return usualBytesPerNs < 1.1 * calmBytesPerNs;
     }
 
     private void judge(Probe trial, long answeredBytes, long lengthNs) {

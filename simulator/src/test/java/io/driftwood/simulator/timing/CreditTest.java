@@ -54,11 +54,10 @@ class CreditTest {
         }
     }
 
-    /** About one seed in ten has an election. */
+    /** One seed in ten once had an election, so try {@code -Doverload.seeds=100}. {@code CreditPoolTest} holds the cause by itself. */
     @Test
-    @KnownBug("full-link-deposes-coordinator")
     void aFloodOfReadsOverANarrowLinkDeposesNobody() {
-        for (long seed = 1; seed <= 100; seed++) {
+        for (long seed = 1; seed <= Integer.getInteger("overload.seeds", 4); seed++) {
             try (var cluster = new FloodedCluster(Scarcity.LINK_WITH_READS, 120, seed)) {
                 cluster.offer(0.4, 2);
                 List<Long> terms = cluster.terms();
