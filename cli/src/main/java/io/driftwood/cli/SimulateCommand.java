@@ -176,7 +176,7 @@ final class SimulateCommand implements Callable<Integer> {
         if (seeds < 1 || threads < 1) throw new IllegalArgumentException("--seeds and --threads must be at least 1");
         Detail detail = frames ? Detail.FRAMES : trace ? Detail.EVENTS : Detail.NONE;
         if (seed == null && detail != Detail.NONE) throw new IllegalArgumentException("a trace needs --seed");
-        Logs.intoTrace(detail != Detail.NONE);
+        Logs.intoTrace(detail != Detail.NONE && downSeconds == null);
         if (network == null && (stallMs != 0 || cycles != 0))
             throw new IllegalArgumentException("--stalls and --cycles need --network");
         if (downSeconds != null) return restartNodes(downSeconds);
@@ -191,7 +191,7 @@ final class SimulateCommand implements Callable<Integer> {
     private int restartNodes(int down) {
         if (scale == null || network != null)
             throw new IllegalArgumentException("--restarts needs --scale, and does not go with --network");
-        return ChurnScene.run(scale, down, seconds, seed == null ? from : seed, System.out) ? 0 : 1;
+        return ChurnScene.run(scale, down, seconds, seed == null ? from : seed, trace, System.out) ? 0 : 1;
     }
 
     private int timeReplans(String kind) {

@@ -16,6 +16,7 @@ import io.driftwood.simulator.world.NetworkProfile;
 import io.driftwood.simulator.world.SeededRandom;
 import io.driftwood.simulator.world.SimulatedNetwork;
 import io.driftwood.simulator.world.World;
+import io.driftwood.wire.CycleStatus;
 import io.driftwood.wire.Refs;
 import java.io.PrintStream;
 import java.util.ArrayList;
@@ -23,6 +24,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.agrona.collections.LongArrayList;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A scale model of a large cluster in which something is always restarting, with production's timers. A shard takes longer
@@ -60,21 +62,25 @@ public final class ChurnScene implements AutoCloseable {
         oracle = new Oracle(world, shadows, workload);
     }
 
-    /** Restarts random nodes, and prints how the collector fares. Returns false if a promise was broken. */
-    public static boolean run(int nodes, int downSeconds, int seconds, long seed, PrintStream out) {
+    /**
+     * Restarts random nodes, and prints how the collector fares. Returns false if a promise was broken.
+     *
+     * @param traces whether to say in each second what the cycle waits for
+     */
+    public static boolean run(int nodes, int downSeconds, int seconds, long seed, boolean traces, PrintStream out) {
         if (nodes < 6 || downSeconds < 1 || seconds < 1)
             throw new IllegalArgumentException("restarts need at least 6 nodes, and times of at least a second");
         out.printf(
                 "A simulation of %d nodes, of which one goes down for %d s in every %d.%n",
                 nodes, downSeconds, SECONDS_BETWEEN_RESTARTS);
         try (var scene = new ChurnScene(nodes, TUNING.withEntryCache(2 << 20).withPatience(PATIENCE_NS), seed)) {
-            scene.play(downSeconds, seconds, new SeededRandom(seed), out);
+            scene.play(downSeconds, seconds, new SeededRandom(seed), traces, out);
             if (scene.world.violation() != null) out.println(scene.world.violation());
             return scene.world.violation() == null;
         }
     }
 
-    private void play(int downSeconds, int seconds, SeededRandom random, PrintStream out) {
+    private void play(int downSeconds, int seconds, SeededRandom random, boolean traces, PrintStream out) {
         SteadyPlans plans = start();
         List<Integer> cycleEnds = new ArrayList<>();
         long fullest = 0;
@@ -86,6 +92,7 @@ public final class ChurnScene implements AutoCloseable {
             }
             if (runASecond()) cycleEnds.add(second);
             fullest = Math.max(fullest, fullestBytes());
+            if (traces) out.printf("%4d s: %s%n", second, describe());
             if (second % SECONDS_PER_LINE == 0 || second == seconds)
                 out.printf(
                         "%4d s: full cycles ended at %s, a shard has been %d%% full, %,d replans done and %,d refused%n",
@@ -95,6 +102,32 @@ public final class ChurnScene implements AutoCloseable {
                         plans.replans(),
                         plans.refusals().size());
         }
+    }
+
+    private String describe() {
+        int[] shards = cluster.openShards();
+        return "%d%% full; down: %s; of %d shards, leaderless: %s; %s"
+                .formatted(
+                        100 * fullestBytes() / SHARD_BYTES,
+                        cluster.machines().stream()
+                                .filter(machine -> machine.node() == null)
+                                .toList(),
+                        shards.length,
+                        Arrays.stream(shards)
+                                .filter(shard -> cluster.leaderOf(shard) == null)
+                                .mapToObj(shard -> shard + " on " + cluster.membersOf(shard))
+                                .toList(),
+                        describe(cluster.cycle()));
+    }
+
+    private static String describe(@Nullable CycleStatus cycle) {
+        if (cycle == null) return "no coordinator";
+        return "%s cycle %d, %s, waiting for %s"
+                .formatted(
+                        cycle.boundary().isNone() ? "full" : "partial",
+                        cycle.cycle(),
+                        cycle.phase(),
+                        Arrays.toString(cycle.waitingForShards()));
     }
 
     /** Loads the plans, and begins to replace them. */

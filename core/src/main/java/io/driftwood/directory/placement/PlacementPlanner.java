@@ -361,19 +361,25 @@ public final class PlacementPlanner {
 
     /**
      * How many more shards the heap needs. When all that a node leads are nearing the cap, and it has memory that the
-     * cap leaves unused, every node gets one more: growing together keeps the members even without any copying.
+     * cap leaves unused, every node gets one more: growing together keeps the members even without any copying. A node that missed
+     * such a round gets just its own.
+     *
+     * <p>That is put off while a node is away. Shards made then can't keep to trios, so more pairs of nodes would share one, and an
+     * outage of any pair holds up the cycle that would have made room (journal/waiting-cycles.md).
      */
     private int outgrown() {
         long cap = settings.shardCapBytes();
         int usable = model.usable.size();
         int perNode = model.shards.size() / usable;
+        boolean isAnyAway = model.nodes.stream().anyMatch(node -> node.liveness == Liveness.SUSPECT);
+        long crampedBytes = cap - cap / (isAnyAway ? 8 : 4);
         for (NodeModel node : model.usable) {
             if (node.homes == 0 || node.homes > perNode) continue;
             boolean cramped = node.shards.stream()
                     .filter(shard -> shard.home() == node)
-                    .allMatch(shard -> shard.bytes >= cap - cap / 4);
+                    .allMatch(shard -> shard.bytes >= crampedBytes);
             if (cramped && node.entry.memoryLimitBytes() / node.load() >= cap + cap / 8)
-                return (perNode + 1) * usable - model.shards.size();
+                return node.homes < perNode ? 1 : (perNode + 1) * usable - model.shards.size();
         }
         return 0;
     }
