@@ -29,6 +29,7 @@
     <module>freight</module>
     <module>torture</module>
     <module>admin</module>
+    <module>gateway</module>
     <module>bench</module>
     <module>cli</module>
     <module>build</module>

@@ -42,6 +42,11 @@
     </dependency>
     <dependency>
       <groupId>io.driftwood</groupId>
+      <artifactId>driftwood-gateway</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.driftwood</groupId>
       <artifactId>driftwood-bench</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -98,6 +98,25 @@ peers() {
   maven_apart "$jars" --no-transfer-progress -pl bench -Ppeers -Doutput=target/peers-test test '-Dtest=**/peers/*Test' "$@"
 }
 
+# The package is tested as a user has it: built, and installed outside the checkout. Maven's options mean nothing here.
+python_package() {
+  local installed
+  export PATH=$root/.driftwood/python-tools/bin:$PATH PYTHONDONTWRITEBYTECODE=1
+  python3 -c 'import mypy, pytest, setuptools' 2>/dev/null && command -v ruff >/dev/null ||
+    fail "this needs Python 3.11 with its tools: pip install setuptools ruff mypy pytest"
+  cd "$root/python"
+  ruff check --no-cache .
+  ruff format --no-cache --check .
+  python3 -m mypy --cache-dir=/dev/null
+  installed=$(mktemp -d)
+  # shellcheck disable=SC2064
+  trap "rm -rf '$installed'" EXIT
+  mkdir "$installed/source" && cp -R README.md pyproject.toml src "$installed/source"
+  python3 -m pip install -q --root-user-action=ignore --no-index --no-build-isolation --target "$installed/lib" "$installed/source"
+  DRIFTWOOD_COMMAND=$root/driftwood PYTHONPATH=$installed/lib \
+    ${launcher[@]+"${launcher[@]}"} python3 -m pytest -q -p no:cacheprovider --basetemp="$installed/tests"
+}
+
 whole_suite() {
   compile_for_tests || fail "the build failed."
   if $side_by_side && command -v taskset >/dev/null; then divide_cores; fi
@@ -105,6 +124,7 @@ whole_suite() {
   in_system_tests system-tests "$shared_cores" -DexcludedGroups=timed,own-cluster "-DforkCount=$(one_for_every 8)"
   with_own_clusters own-clusters "$shared_cores" "$(one_for_every 4)" -Dgroups=own-cluster -DexcludedGroups=timed,releases
   part example on "$shared_cores" 0 test_example
+  part python on "$shared_cores" 0 python_package
   part peers on "$shared_cores" 0 peers
   # These three take turns on the cores that are set apart. Many embedded tests judge deadlines too, though only to the second.
   in_system_tests timed "$own_cores" -Dgroups=timed -Djunit.jupiter.execution.parallel.enabled=false
@@ -132,6 +152,7 @@ run_tests() {
     ;;
   esac
   if [ "${1:-}" = --quick ]; then tier=quick_tier && shift; fi
+  if [ "${1:-}" = --python ]; then (python_package); return; fi
   options=("$@")
   cores=$(usable_cores)
   [ "$cores" -lt $MIN_CORES_SIDE_BY_SIDE ] || side_by_side=true

@@ -52,6 +52,7 @@ import picocli.CommandLine.Option;
             SearchCommands.ScanMap.class,
             SearchCommands.Find.class,
             ImportCommand.class,
+            GatewayCommand.class,
             WhyCommand.class,
             RootsCommands.Listing.class,
             RootsCommands.Protect.class,

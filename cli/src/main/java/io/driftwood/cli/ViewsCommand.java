@@ -34,6 +34,14 @@ final class ViewsCommand {
                 description = "The view server. Default: DRIFTWOOD_VIEWS, or the local cluster's.")
         @Nullable
         String address;
+
+        HeapViews of(ClusterOptions cluster) {
+            Options options = cluster.viewServer(address);
+            if (options == null)
+                throw new CommandException("give --views, the address of what `driftwood views serve` runs, or start"
+                        + " a local cluster with `driftwood cluster up --views`");
+            return HeapViews.at(options);
+        }
     }
 
     abstract static class AtServer implements Runnable {
@@ -44,11 +52,7 @@ final class ViewsCommand {
         private ClusterOptions cluster = new ClusterOptions();
 
         HeapViews views() {
-            Options options = cluster.viewServer(server.address);
-            if (options == null)
-                throw new CommandException("give --views, the address of what `driftwood views serve` runs, or start"
-                        + " a local cluster with `driftwood cluster up --views`");
-            return HeapViews.at(options);
+            return server.of(cluster);
         }
     }
 

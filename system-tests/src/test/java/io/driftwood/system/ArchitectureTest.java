@@ -56,10 +56,11 @@ class ArchitectureTest {
             Map.entry("embedded", "backup client node server transport"),
             Map.entry("spring", "client embedded transport"),
             Map.entry("admin", "client server transport salvage"),
+            Map.entry("gateway", "admin client"),
             Map.entry("bench", "admin client freight"),
             Map.entry(
                     "cli",
-                    "admin backup bench client convert directory embedded node salvage server simulator storage torture transport"),
+                    "admin backup bench client convert directory embedded gateway node salvage server simulator storage torture transport"),
             Map.entry("build", ""),
             Map.entry("testing", ""));
 

@@ -1,11 +1,13 @@
 package io.driftwood.client.collections;
 
+import io.driftwood.client.Draft;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Scope;
 import io.driftwood.client.View;
 import io.driftwood.client.typed.DeclarationException;
 import io.driftwood.client.typed.Schema;
 import io.driftwood.client.typed.TypedScope;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,12 @@ record OpenedMap<V>(
     /** What the header's declaration begins with. */
     static String declaration(Spread spread, KeyCodec<?> keys) {
         return (spread == Spread.BY_HASH ? "HeapMap by " : "HeapSortedMap by ") + keys.declaration();
+    }
+
+    static Draft empty(String declaration) {
+        return Draft.of(Parts.MAP, 1, 1, 1)
+                .setBytes(0, declaration.getBytes(StandardCharsets.UTF_8))
+                .setPart(0, BTree.empty(Parts.MAP_NODE));
     }
 
     static <V> OpenedMap<V> open(

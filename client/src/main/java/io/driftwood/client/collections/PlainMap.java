@@ -90,7 +90,7 @@ public final class PlainMap implements AutoCloseable {
     /** Makes an empty map with this one's types and no index, unless something has that name already. */
     public void makeAnother(String name) {
         try (TypedScope scope = schema.scope()) {
-            Parts.openRoot(scope, name, HeapMap.empty(header(scope).getString(0)));
+            Parts.openRoot(scope, name, OpenedMap.empty(header(scope).getString(0)));
         }
     }
 

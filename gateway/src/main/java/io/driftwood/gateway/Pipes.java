@@ -1,0 +1,123 @@
+package io.driftwood.gateway;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.driftwood.admin.json.Json;
+import java.io.BufferedReader;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Messages of JSON-RPC, one to a line. The thread that has read a request serves it, and has another read on meanwhile (Leader/Followers). So
+ * no call waits for a thread to wake, nor for any other call. A notification is served before anything else is read.
+ */
+final class Pipes {
+    static final int NOT_JSON = -32700;
+    static final int NO_REQUEST = -32600;
+    static final int NO_METHOD = -32601;
+    static final int FAILED = -32000;
+
+    final ExecutorService threads = Executors.newCachedThreadPool(
+            Thread.ofPlatform().name("gateway-", 0).daemon().factory());
+
+    private final BufferedReader in;
+    private final OutputStream out;
+    private final CompletableFuture<Void> ended = new CompletableFuture<>();
+
+    Pipes(InputStream in, OutputStream out) {
+        // A character for each byte, which leaves it to Jackson to check the UTF-8.
+        this.in = new BufferedReader(new InputStreamReader(in, StandardCharsets.ISO_8859_1));
+        this.out = out;
+    }
+
+    /** Returns at the end of the input. */
+    void serve(Consumer<Map<?, ?>> server) {
+        threads.execute(() -> lead(server));
+        ended.join();
+    }
+
+    private void lead(Consumer<Map<?, ?>> server) {
+        Map<?, ?> request;
+        try {
+            for (request = next(); request != null && !request.containsKey("id"); request = next())
+                server.accept(request);
+            if (request == null) ended.complete(null);
+            else threads.execute(() -> lead(server));
+        } catch (IOException | RuntimeException | Error e) {
+            ended.completeExceptionally(e);
+            return;
+        }
+        if (request != null) server.accept(request);
+    }
+
+    private @Nullable Map<?, ?> next() throws IOException {
+        for (String line = in.readLine(); line != null; line = in.readLine()) {
+            if (line.isBlank()) continue;
+            try {
+                if (Json.TREES.readValue(line.getBytes(StandardCharsets.ISO_8859_1)) instanceof Map<?, ?> request
+                        && request.get("method") instanceof String) return request;
+                fail(null, NO_REQUEST, "a request is an object with a method", null);
+            } catch (IOException e) {
+                fail(null, NOT_JSON, String.valueOf(e.getMessage()), null);
+            }
+        }
+        return null;
+    }
+
+    void reply(@Nullable Object id, Json.Writing result) {
+        send(json -> {
+            json.writePOJOField("id", id);
+            json.writeFieldName("result");
+            result.to(json);
+        });
+    }
+
+    void fail(@Nullable Object id, int code, String message, @Nullable Map<String, ?> data) {
+        send(json -> {
+            json.writePOJOField("id", id);
+            json.writeObjectFieldStart("error");
+            json.writeNumberField("code", code);
+            json.writeStringField("message", message);
+            if (data != null) json.writePOJOField("data", data);
+            json.writeEndObject();
+        });
+    }
+
+    void tell(String method, Map<String, ?> params) {
+        send(json -> {
+            json.writeStringField("method", method);
+            json.writePOJOField("params", params);
+        });
+    }
+
+    /** Nothing is sent if the members throw. */
+    private void send(Json.Writing members) {
+        var line = new ByteArrayOutputStream(256);
+        try (JsonGenerator json = Json.FACTORY.createGenerator(line)) {
+            json.writeStartObject();
+            json.writeStringField("jsonrpc", "2.0");
+            members.to(json);
+            json.writeEndObject();
+            json.writeRaw('\n');
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        synchronized (out) {
+            try {
+                line.writeTo(out);
+            } catch (IOException callerHasGone) {
+                ended.complete(null);
+            }
+        }
+    }
+}
