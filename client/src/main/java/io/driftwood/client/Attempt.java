@@ -8,8 +8,11 @@ import io.driftwood.client.internal.common.Obstacle;
 import io.driftwood.client.internal.rpc.ShardTerm;
 import io.driftwood.client.internal.transactions.Access;
 import io.driftwood.client.internal.transactions.ChangeSet;
+import io.driftwood.client.internal.transactions.Contention;
 import io.driftwood.client.internal.transactions.Contention.Contender;
+import io.driftwood.client.internal.transactions.SentCommit;
 import io.driftwood.wire.ObjectLayout;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -36,6 +39,9 @@ final class Attempt<T extends @Nullable Object> extends Workspace
     /** A wrong guess runs the body again, which costs a slow one far more than to look. */
     private static final long MAX_GUESSER_AGE_NS = 100 * MS;
 
+    /** X18. With fewer, a body that reads one thing after another loses little. */
+    private static final int MIN_READS_TO_READ_AHEAD = 8;
+
     final CompletableFuture<T> outcome = new CompletableFuture<>();
     final boolean retries;
     private final HandleOwner scope;
@@ -58,6 +64,13 @@ final class Attempt<T extends @Nullable Object> extends Workspace
     /** What this attempt, or else the latest before it, has tried to commit. */
     private @Nullable ChangeSet wanted;
 
+    /** After a conflict: the next attempt's handles, since that must hold some objects before it begins. */
+    private @Nullable HandleOwner heir;
+
+    // X18: the reads of the attempt before it that it is to make ahead, and its own that the next is to.
+    private List<Answer> toReadAhead = List.of();
+    private List<Answer> forHeir = List.of();
+
     private long startNs;
     private long roomPauseNs;
 
@@ -72,8 +85,9 @@ final class Attempt<T extends @Nullable Object> extends Workspace
     private int line;
     private boolean isAbandoned;
 
-    private Attempt(HandleOwner scope, TransactionLeases leases, boolean retries, boolean isInPeek) {
-        super(scope.forAttempt(), leases);
+    private Attempt(HandleOwner scope, HandleOwner owner, TransactionLeases leases, boolean retries, boolean isInPeek) {
+        super(owner, leases);
+        if (retries) answers = new ArrayList<>();
         this.scope = scope;
         this.retries = retries;
         this.isInPeek = isInPeek;
@@ -85,7 +99,7 @@ final class Attempt<T extends @Nullable Object> extends Workspace
         HandleOwner scope = caller.scope();
         long nowNs = scope.engine.deadline(0);
         var leases = new TransactionLeases(scope, timeoutNs, nowNs + timeoutNs);
-        Attempt<T> first = new Attempt<>(scope, leases, retries, scope != caller);
+        Attempt<T> first = new Attempt<>(scope, scope.forAttempt(), leases, retries, scope != caller);
         first.startNs = nowNs;
         // X11: a later attempt checks its terms, since a stale answer may be why the first has lost.
         first.allowsStale = scope.engine.program.forecast.expectsValidation();
@@ -99,7 +113,9 @@ final class Attempt<T extends @Nullable Object> extends Workspace
     }
 
     Attempt<T> next() {
-        Attempt<T> next = new Attempt<>(scope, leases, retries, isInPeek);
+        Attempt<T> next = new Attempt<>(scope, heir == null ? scope.forAttempt() : heir, leases, retries, isInPeek);
+        if (next.owner.follows != null) next.foreseen = new ForeseenReads(next, next.owner.follows);
+        else next.toReadAhead = forHeir;
         next.under = under;
         next.handles = handles;
         next.committing = committing;
@@ -108,6 +124,27 @@ final class Attempt<T extends @Nullable Object> extends Workspace
         next.roomPauseNs = roomPauseNs;
         next.startNs = nowNs();
         return next;
+    }
+
+    /** For a transaction that ends with this attempt, though that has lost. */
+    void giveUp() {
+        if (heir != null) heir.close();
+    }
+
+    private synchronized List<Answer> worthReadingAhead() {
+        if (answers == null || answers.size() < MIN_READS_TO_READ_AHEAD) return List.of();
+        return answers.stream()
+                .filter(each -> !owner.isUnconfirmed(each.object()))
+                .toList();
+    }
+
+    /** X18. The body waits for it, unless it is null. */
+    @Nullable
+    CompletableFuture<?> readAhead() {
+        List<Answer> earlier = toReadAhead;
+        if (earlier.isEmpty()) return null;
+        toReadAhead = List.of();
+        return ForeseenReads.readAhead(this, earlier).thenAccept(found -> foreseen = new ForeseenReads(this, found));
     }
 
     /** The transaction's own time, which stands still while it waits for its first message. */
@@ -182,6 +219,10 @@ final class Attempt<T extends @Nullable Object> extends Workspace
 
     /** Step 2. */
     private void bodyEnded(@Nullable T value, @Nullable Throwable wrapped) {
+        if (owner.hasRunAhead) {
+            abandon(new ConflictException(Contention.RAN_AHEAD.message()));
+            return;
+        }
         Throwable thrown = unwrap(wrapped);
         ChangeSet changes;
         try {
@@ -276,6 +317,7 @@ final class Attempt<T extends @Nullable Object> extends Workspace
         private void begin() {
             // One that will not run again can't wait for a turn, so it takes its chance.
             CallFailure queued = retries ? committing.program.outOfTurn(changes, contender) : null;
+            if (contender != null) contender.commits(holder == owner ? Attempt.this : null);
             if (queued != null) failed(queued);
             else if (!holder.holdAll(borrowed)) failed(HandleOwner.CLOSED);
             else
@@ -418,7 +460,7 @@ final class Attempt<T extends @Nullable Object> extends Workspace
         try {
             // After a conflict the claim stands, and so keeps its place.
             if (!(failure instanceof ConflictException)) withdrawClaim();
-            else tellDeferredOfConflict();
+            else prepareForNext();
             if (!retries) leases.releaseAll();
             if (failure != null) owner.fail();
             // An attempt holds all that it has read, which should not wait for the JVM's collector without need.
@@ -431,6 +473,16 @@ final class Attempt<T extends @Nullable Object> extends Workspace
             else future.completeExceptionally(failure);
             hasSucceeded = failure == null;
         }
+    }
+
+    /** While it still holds what it has read. */
+    private void prepareForNext() {
+        tellDeferredOfConflict();
+        if (!retries || heir != null) return;
+        heir = scope.forAttempt();
+        forHeir = worthReadingAhead();
+        if (!forHeir.isEmpty())
+            heir.copyAll(owner, forHeir.stream().mapToLong(Answer::object).toArray());
     }
 
     /** Step 5. Null if the failure, which is this attempt's, is the transaction's too. */
@@ -465,9 +517,29 @@ final class Attempt<T extends @Nullable Object> extends Workspace
         Contender loser = contender;
         long tookNs = Math.max(0, nowNs() - startNs);
         String why = String.valueOf(conflict.getMessage());
-        CallFuture<Void> turn = new CallFuture<>();
+        CallFuture<Void> turn = new CallFuture<>() {
+            @Override
+            public boolean done(@Nullable Void none) {
+                SentCommit followed = loser.followed();
+                if (followed != null && heir != null && committing == engine) inherit(followed, heir);
+                return super.done(none);
+            }
+        };
         committing.start(() -> committing.program.awaitTurn(loser, wanted, conflict.obstacle, tookNs, why, turn), turn);
         return turn;
+    }
+
+    /** X17, on the loop. */
+    private static void inherit(SentCommit followed, HandleOwner heir) {
+        Workspace before = (Workspace) followed.readings;
+        try {
+            Foresight foresight =
+                    Foresight.after(followed, Objects.requireNonNull(before.answers), before.owner.follows);
+            foresight.holdAll(heir.engine.program, heir.rootSet);
+            heir.follows = foresight;
+        } catch (DriftwoodException asTheShardWill) {
+            // That commit is going to be refused, so the cluster has the right answers.
+        }
     }
 
     private void withdrawClaim() {

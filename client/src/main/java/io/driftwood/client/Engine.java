@@ -304,6 +304,7 @@ final class Engine implements Actor {
     void checkOwns(Ref handle) {
         handle.owner.checkOpen();
         if (handle.isPending()) throw new BadArgumentException("this object's transaction or batch has not committed");
+        handle.owner.checkConfirmed(handle.id);
         if (handle.owner.engine == this) return;
         Engine other = handle.owner.engine.first;
         if (other == first) {

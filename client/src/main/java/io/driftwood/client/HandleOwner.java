@@ -4,6 +4,7 @@ import io.driftwood.client.internal.common.CallFailure;
 import io.driftwood.client.internal.roots.RootSet;
 import io.driftwood.client.internal.rpc.Request;
 import io.driftwood.client.internal.rpc.SpanRecorder;
+import io.driftwood.client.internal.transactions.Contention;
 import io.driftwood.wire.Refs;
 import java.lang.ref.Reference;
 import java.util.ArrayList;
@@ -33,6 +34,13 @@ final class HandleOwner {
     private final boolean automatic;
     /** Null unless it is for an attempt at a transaction, in that scope. */
     private @Nullable HandleOwner attemptIn;
+
+    /** X17: null unless it is for an attempt that follows a commit. */
+    @Nullable
+    Foresight follows;
+
+    /** Whether that attempt has used an unconfirmed object in a way that its commit would not validate. */
+    volatile boolean hasRunAhead;
 
     private boolean hasChosenIds;
     /** Only the loop uses it. */
@@ -196,6 +204,17 @@ final class HandleOwner {
 
     void checkOpen() {
         if (isClosed()) throw new ClosedException(failed ? OF_FAILED_ATTEMPT : CLOSED.message(), false);
+    }
+
+    boolean isUnconfirmed(long id) {
+        return follows != null && follows.isUnconfirmed(id);
+    }
+
+    /** X17. The object would stay a blank for ever if its commit lost, so the attempt must run again, after that has ended. */
+    void checkConfirmed(long id) {
+        if (!isUnconfirmed(id)) return;
+        hasRunAhead = true;
+        throw new ConflictException(Contention.RAN_AHEAD.message());
     }
 
     void close() {

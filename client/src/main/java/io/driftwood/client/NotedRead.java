@@ -30,21 +30,28 @@ abstract class NotedRead extends PathRead {
     }
 
     static CompletableFuture<View> of(Workspace work, Ref object, ReadPath path) {
-        work.engine.checkOwns(object);
+        work.checkUsable(object);
+        CompletableFuture<View> foreseen = work.foreseen == null ? null : work.foreseen.read(object.id, path);
+        if (foreseen != null) return foreseen;
         return new NotedRead(work, object, ITSELF, path) {
             @Override
             void addGuards(@Nullable View tree) {
                 noteAll(tree);
+                if (work.answers != null) work.note(new Answer.Whole(object.id, path, Objects.requireNonNull(tree)));
             }
         }.send();
     }
 
     /** The caller has checked the handle. */
     static CompletableFuture<View> of(Workspace workspace, Ref object, SomeFields fields) {
+        CompletableFuture<View> foreseen =
+                workspace.foreseen == null ? null : workspace.foreseen.read(object.id, fields);
+        if (foreseen != null) return foreseen;
         return new NotedRead(workspace, object, fields) {
             @Override
             void addGuards(@Nullable View view) {
                 fields.forEachGuard(Objects.requireNonNull(view), guard -> work.add(guard, firstReply));
+                if (work.answers != null) work.note(new Answer.Fields(object.id, fields, view));
             }
         }.send();
     }
@@ -52,11 +59,14 @@ abstract class NotedRead extends PathRead {
     /** The caller has checked the handle. */
     static CompletableFuture<@Nullable View> follow(Workspace workspace, Ref object, int field, ReadPath path) {
         long id = object.id;
+        var foreseen = workspace.foreseen == null ? null : workspace.foreseen.follow(id, field, path);
+        if (foreseen != null) return foreseen;
         return new NotedRead(workspace, object, field, path) {
             @Override
             void addGuards(@Nullable View tree) {
                 if (tree != null) work.add(new Access.ExpectRef(id, field, tree.id()), firstReply);
                 noteAll(tree);
+                if (work.answers != null && tree != null) work.note(new Answer.Link(id, field, path, tree));
             }
 
             @Override
@@ -82,12 +92,15 @@ abstract class NotedRead extends PathRead {
     }
 
     static CompletableFuture<Lookup> lookUp(Workspace workspace, Ref table, byte[] key, @Nullable ReadPath path) {
-        workspace.engine.checkOwns(table);
+        workspace.checkUsable(table);
+        var foreseen = workspace.foreseen == null ? null : workspace.foreseen.lookUp(table.id, key, path);
+        if (foreseen != null) return foreseen;
         NotedRead read = new NotedRead(workspace, table, key, path) {
             @Override
             void addGuards(@Nullable View tree) {
                 work.add(entryAsRead(key), firstReply);
                 noteAll(tree);
+                if (work.answers != null) work.note(new Answer.Entry(table.id, key, path, slot(), tree));
             }
         };
         return read.send().thenApply(read::lookup);
@@ -107,6 +120,7 @@ abstract class NotedRead extends PathRead {
     }
 
     final NotedRead send() {
+        work.owner.checkConfirmed(startId());
         if (work.allowsStale) allowStale();
         start();
         return this;
@@ -121,9 +135,7 @@ abstract class NotedRead extends PathRead {
     private void note(View view) {
         if (view.isImmutable()) return;
         if (view.type() == ObjectLayout.CHANNEL) throw new BadArgumentException("a transaction cannot read a channel");
-        View earlier = work.setLatest(view.id(), view);
-        // If the two differ then both are expected, and the commit fails as it should.
-        if (earlier != null && earlier.hasImageOf(view)) return;
+        if (!work.isNewReading(view)) return;
         Access.ExpectImage reading = view.expectation();
         work.add(reading, reading.bytes());
     }

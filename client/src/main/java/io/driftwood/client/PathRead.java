@@ -87,6 +87,15 @@ class PathRead extends CallFuture<View> {
         return new Lookup(owner.handle(start.id), entry.tag, entry.entries, value, view);
     }
 
+    final long startId() {
+        return start.id;
+    }
+
+    Foresight.Slot slot() {
+        FromEntry entry = (FromEntry) first;
+        return new Foresight.Slot(entry.tag, entry.entries, entry.value);
+    }
+
     Access entryAsRead(byte[] key) {
         FromEntry entry = (FromEntry) first;
         return new Access.ExpectEntry(start.id, entry.tag, key, entry.value);

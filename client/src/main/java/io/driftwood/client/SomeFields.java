@@ -8,6 +8,7 @@ import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Reader;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a read of one field asks for. A record's component can take a reference and bytes, so there may be one of each kind. The answer is
@@ -63,6 +64,13 @@ record SomeFields(int type, int refField, int longField, int bytesField) {
         return image;
     }
 
+    /** For one that asks for a reference alone. */
+    byte[] imageOfLink(long target) {
+        byte[] answer = new byte[Long.BYTES];
+        Bytes.putI64(answer, 0, target);
+        return imageOf(Reader.of(answer));
+    }
+
     /** A type never changes, so it needs none. */
     void forEachGuard(View read, Consumer<Access> guard) {
         long id = read.id();
@@ -78,6 +86,14 @@ record SomeFields(int type, int refField, int longField, int bytesField) {
     /** What such a write makes of one field can depend on the others. */
     static boolean isReshaping(Access write) {
         return write instanceof Access.SetImage || write instanceof Access.PutEntry || write instanceof Access.Append;
+    }
+
+    /** What a write does to these fields alone. Null if it does nothing to them, or that depends on the others. */
+    @Nullable
+    Access as(Access write) {
+        if (write instanceof Access.Append append && append.counter() == longField && refField == NONE)
+            return new Access.Add(append.object(), longField, 1, Long.MIN_VALUE, Long.MAX_VALUE);
+        return areChangedBy(write) ? write : null;
     }
 
     boolean areChangedBy(Access write) {

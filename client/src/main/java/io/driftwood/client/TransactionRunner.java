@@ -32,19 +32,33 @@ final class TransactionRunner {
 
     private static <T extends @Nullable Object> T runAttempts(Attempt<T> first, Function<Transaction, T> body) {
         for (Attempt<T> attempt = first; ; attempt = attempt.next()) {
-            begin(attempt, tx -> CompletableFuture.completedFuture(body.apply(tx)));
+            Attempt<T> running = attempt;
+            begin(attempt, tx -> {
+                CompletableFuture<?> ahead = running.readAhead();
+                if (ahead != null) tx.await(ahead);
+                return CompletableFuture.completedFuture(body.apply(tx));
+            });
             try {
                 return attempt.engine.await(attempt.outcome);
             } catch (DriftwoodException failure) {
-                CallFuture<Void> wait = attempt.awaitRetry(failure);
-                if (wait == null) throw failure;
-                attempt.engine.await(wait);
+                awaitRetry(attempt, failure);
             } catch (CompletionException wrapped) {
                 Throwable thrown =
                         attempt.outcome.handle((value, failure) -> failure).join();
                 if (thrown instanceof Error error) throw error;
                 throw thrown instanceof RuntimeException unchecked ? unchecked : wrapped;
             }
+        }
+    }
+
+    private static void awaitRetry(Attempt<?> lost, DriftwoodException failure) {
+        try {
+            CallFuture<Void> wait = lost.awaitRetry(failure);
+            if (wait == null) throw failure;
+            lost.engine.await(wait);
+        } catch (RuntimeException | Error ended) {
+            lost.giveUp();
+            throw ended;
         }
     }
 
@@ -78,6 +92,7 @@ final class TransactionRunner {
         void follow(Attempt<T> attempt) {
             Steps.after(attempt.outcome, this::fail, (value, failure) -> {
                 CallFuture<Void> wait = last.isDone() || failure == null ? null : attempt.awaitRetry(failure);
+                if (wait == null) attempt.giveUp();
                 if (wait == null) finish(value, failure);
                 else Steps.after(wait, this::fail, (none, tooLate) -> retry(attempt, tooLate));
             });
@@ -85,11 +100,15 @@ final class TransactionRunner {
 
         private void retry(Attempt<T> lost, @Nullable Throwable tooLate) {
             if (tooLate != null) {
+                lost.giveUp();
                 fail(tooLate);
                 return;
             }
             Attempt<T> next = lost.next();
-            begin(next, body);
+            begin(next, tx -> {
+                CompletableFuture<?> ahead = next.readAhead();
+                return ahead == null ? body.apply(tx) : ahead.thenCompose(done -> body.apply(tx));
+            });
             follow(next);
         }
 

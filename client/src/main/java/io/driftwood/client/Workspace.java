@@ -51,6 +51,14 @@ class Workspace extends Readings<View> implements ImageBuilder.Maker {
     @Nullable
     Conditions conditions;
 
+    /** Null unless another attempt may come to use them. */
+    @Nullable
+    List<Answer> answers;
+
+    /** It is set before the body begins, if at all. */
+    @Nullable
+    ForeseenReads foreseen;
+
     /** X11: whether its reads go without term checks. */
     boolean allowsStale;
 
@@ -126,8 +134,24 @@ class Workspace extends Readings<View> implements ImageBuilder.Maker {
 
     Ref keep(Ref handle) {
         if (isNew(handle)) return handle;
-        engine.checkOwns(handle);
+        checkUsable(handle);
         return owner.copy(handle.owner, handle.id);
+    }
+
+    /** X17. Only the attempt itself can use an object whose commit it follows. */
+    final void checkUsable(Ref handle) {
+        if (handle.owner == owner && !handle.isPending()) owner.checkOpen();
+        else engine.checkOwns(handle);
+    }
+
+    /** Notes a mutable object as read. If it was read before and the two differ, both are expected, and the commit fails as it should. */
+    final boolean isNewReading(View view) {
+        View earlier = setLatest(view.id(), view);
+        return earlier == null || !earlier.hasImageOf(view);
+    }
+
+    final void note(Answer answer) {
+        if (answers != null) answers.add(answer);
     }
 
     /**

@@ -63,7 +63,7 @@ record ListEnd<T>(Schema schema, ListPages pages) {
     }
 
     long size(TypedTransaction tx) {
-        return indexOf(end(tx, committedEnd(tx)));
+        return indexOf(end(tx, pages.fullPages.get()));
     }
 
     /** It goes by the end that this program last saw, so as a rule it is one request. */
@@ -87,7 +87,7 @@ record ListEnd<T>(Schema schema, ListPages pages) {
     long add(TypedTransaction tx, EntryWrite.Value<T> element) {
         Appended own = appendedBy(tx);
         End end = own.next;
-        if (end == null || end.used == pages.pageSize) end = end(tx, end == null ? committedEnd(tx) : end);
+        if (end == null || end.used == pages.pageSize) end = end(tx, end == null ? pages.fullPages.get() : end.page);
         appendAt(tx, end, element);
         own.next = new End(end.page, end.used + 1);
         return indexOf(end);
@@ -166,12 +166,11 @@ record ListEnd<T>(Schema schema, ListPages pages) {
     }
 
     /** Full pages stay full, so only those from the end on need validating, and may have this transaction's own elements. */
-    private End end(TypedTransaction tx, End committed) {
-        for (int number = committed.page; number < MAX_PAGES; number++) {
+    private End end(TypedTransaction tx, int first) {
+        for (int number = first; number < MAX_PAGES; number = Math.max(number + 1, committedEnd(tx).page)) {
             Ref page = pages.find(tx, number);
-            int used = page == null
-                    ? pages.initiallyUsed(number)
-                    : (int) tx.raw().read(page).getLong(USED);
+            int used =
+                    page == null ? pages.initiallyUsed(number) : (int) tx.raw().getLong(page, USED);
             if (used < pages.pageSize) return new End(number, used);
         }
         return new End(MAX_PAGES, 0);

@@ -8,6 +8,7 @@ import io.driftwood.wire.Refs;
 import io.driftwood.wire.TableLayout;
 import io.driftwood.wire.Writer;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One thing that a transaction checks or changes in an existing object, a channel or a named root. A reference that it
@@ -34,6 +35,11 @@ public sealed interface Access {
     /** X9: a bit for each field that it touches. Fields may share a bit, which costs only a needless wait. */
     default long fields() {
         return -1L;
+    }
+
+    /** Null unless it is on one key of a table. */
+    default byte @Nullable [] key() {
+        return null;
     }
 
     private static long refBit(int field) {

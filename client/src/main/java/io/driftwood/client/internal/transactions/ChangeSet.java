@@ -56,6 +56,14 @@ public record ChangeSet(List<Access> reads, List<Access> writes, NewObjects crea
         return reads.stream().anyMatch(read -> read.object() == object);
     }
 
+    /** X17: whether another attempt could tell from this one what the objects that it changes will be. */
+    boolean readsAllThatItWrites() {
+        Set<Long> read = new HashSet<>();
+        for (Access guard : reads) read.add(guard.object());
+        for (Access write : writes) if (!write.isOnFields() || !read.contains(write.object())) return false;
+        return !writes.isEmpty();
+    }
+
     /** X9: all that it does with one of them. */
     Optional<ClaimedUse> useOf(long object) {
         return Stream.concat(reads.stream(), writes.stream())

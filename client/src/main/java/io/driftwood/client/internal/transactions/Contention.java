@@ -6,6 +6,7 @@ import io.driftwood.client.internal.common.CallFailure;
 import io.driftwood.client.internal.common.Caller;
 import io.driftwood.client.internal.common.Obstacle;
 import io.driftwood.client.internal.common.ProgramLoop;
+import io.driftwood.client.internal.roots.RootSet;
 import io.driftwood.client.internal.routing.ForwardingCache;
 import io.driftwood.client.internal.routing.ShardSelector;
 import io.driftwood.client.internal.routing.Where;
@@ -43,7 +44,9 @@ import org.jspecify.annotations.Nullable;
  *   <li>Plain writes that have given way for a while go ahead even so. One that loses in its turn claims firmly, and they wait for that turn too.
  * </ol>
  *
- * A turn lapses, here as at a shard, so a body that blocks holds nobody up for long.
+ * Where the one before it in its loop's queue commits in one write, it need not wait for the outcome: see {@link SentCommit}.
+ *
+ * <p>A turn lapses, here as at a shard, so a body that blocks holds nobody up for long.
  */
 public final class Contention {
     /** With fewer, objects would stand idle while their claimants queue for others (journal/contention.md). */
@@ -61,6 +64,12 @@ public final class Contention {
     /** Or once so many attempts' time has gone by. One that has stood in its own program's queue would otherwise wait twice over. */
     private static final int ATTEMPTS_OF_PATIENCE = 3;
 
+    /**
+     * A large one queues in its loop for all its objects, since it would lose at each in turn. And it claims only after a loss that its own
+     * loop can't have caused. A claim is on classes of keys, so a large one beats most of its neighbours, who would then claim too.
+     */
+    private static final int MIN_WRITES_OF_LARGE = 16;
+
     /** A shorter queue is often a passing one, which newcomers that claimed at once would keep standing. */
     private static final int LONG_QUEUE_TURNS = 3;
 
@@ -76,6 +85,9 @@ public final class Contention {
     static final CallFailure QUEUEING =
             new CallFailure(CallFailure.Kind.CONFLICT, "other transactions were queueing for one of its objects");
 
+    public static final CallFailure RAN_AHEAD =
+            new CallFailure(CallFailure.Kind.CONFLICT, "the transaction had run ahead of another's commit");
+
     private final ProgramLoop loop;
     private final Dispatcher dispatcher;
     private final ShardSelector selector;
@@ -86,7 +98,12 @@ public final class Contention {
     private final Map<Long, Contender> byToken = new HashMap<>();
 
     private long lastNumber;
+
+    /** When a large transaction of this loop last had a claim. */
+    private long largeClaimNs;
+
     private final OwnQueues queues = new OwnQueues();
+    private final Following following = new Following();
     private final HotObjects hot = new HotObjects();
     private final HotObjects queuedFor = new HotObjects();
 
@@ -97,6 +114,7 @@ public final class Contention {
         this.selector = selector;
         this.loop = loop;
         lastNumber = loop.numbersFrom();
+        largeClaimNs = loop.now();
         this.dispatcher = dispatcher;
         this.forwarding = forwarding;
     }
@@ -114,16 +132,13 @@ public final class Contention {
     /** Step 1. Null if the commit may be sent. */
     public @Nullable CallFailure outOfTurn(ChangeSet changes, @Nullable Contender contender) {
         if (contender != null && contender.hasTurn()) return null;
-        Access write = queues.outOfTurn(changes.writes(), contender == null ? null : contender.place);
+        Access write = contender == null
+                ? queues.outOfTurn(changes.writes(), null, false)
+                : queues.outOfTurn(changes.writes(), contender.place, contender.followed != null);
         if (write == null) return null;
         Obstacle queue = new Obstacle.OwnQueue(write.claimed());
         lost(changes, queue);
         return QUEUEING.at(queue).blaming(Blame.of(write, changes));
-    }
-
-    void committedIn(long tookNs) {
-        commitNs[0] = commitNs[1];
-        commitNs[1] = tookNs;
     }
 
     /** Step 2. */
@@ -160,6 +175,7 @@ public final class Contention {
         /** It is kept through all attempts, so one that loses in its turn does not go to the back. */
         private long timestamp;
 
+        private boolean isLarge;
         private boolean hasHandedOn;
         private boolean ranInTurn;
 
@@ -193,6 +209,12 @@ public final class Contention {
 
         private final OwnQueues.Waiter place = new OwnQueues.Waiter();
 
+        // X17: the commit that its attempt follows, whether the next may follow one, and what a follower of its own
+        // would go by.
+        private @Nullable SentCommit followed;
+        private boolean mayFollow = true;
+        private @Nullable Readings<?> committing;
+
         /** It rises whenever the transaction begins or ends a wait or a turn, which voids the timer of the one before. */
         private int phase;
 
@@ -216,12 +238,21 @@ public final class Contention {
             caller = next;
             isFirm = ranInTurn && !isFirm;
             waiting.add(this);
-            if (!(obstacle instanceof Obstacle.OwnQueue)) losses++;
+            isLarge |= lost != null && lost.writes().size() >= MIN_WRITES_OF_LARGE;
+            boolean mayBeOwnDoing = isLarge && (conflicts == 1 || loop.now() - largeClaimNs <= tookNs);
+            if (!(obstacle instanceof Obstacle.OwnQueue) && followed == null && !mayBeOwnDoing) losses++;
+            // Unless it has lost with the one before it, it has foreseen too little, and would again.
+            if (followed != null && !followed.isDoomed()) mayFollow = false;
+            // A commit that only reads is not logged, and so would not wait for the one before it.
+            if (lost == null || lost.onlyReads() || lost.usesChannels()) mayFollow = false;
+            followed = null;
+            committing = null;
+            place.sent = null;
             if (lost != null) {
                 Set<Long> passedOver = mustQueueToInsert(obstacle) ? Set.of() : lost.tablesOfNewKeys();
                 for (Access write : lost.writes()) if (!passedOver.contains(write.object())) note(write, obstacle);
                 for (Access read : lost.reads()) if (!passedOver.contains(read.object())) note(read, obstacle);
-                expectsQueue |= queuedFor.hottest(lost.writes(), loop.now()) != null;
+                expectsQueue |= !isLarge && queuedFor.hottest(lost.writes(), loop.now()) != null;
             }
             queues.join(place);
             int wait = ++phase;
@@ -249,12 +280,54 @@ public final class Contention {
         private void moveUp(int wait) {
             if (phase != wait) return;
             OwnQueues.Waiter ahead = queues.ahead(place);
-            if (ahead != null) {
+            if (ahead != null && !beginsToFollow(ahead)) {
                 ahead.whenGone(() -> moveUp(wait));
                 return;
             }
             spentNs += loop.now() - waitsSinceNs;
-            beginTurn(0);
+            if (ahead == null) beginTurn(0);
+            else stopWaiting(hasTimeAfter(0) ? null : outOfTime());
+        }
+
+        private boolean beginsToFollow(OwnQueues.Waiter ahead) {
+            SentCommit sent = ahead.sent;
+            if (sent == null || !mayFollow || !sent.canBeFollowed() || !queues.waitsOnlyFor(place, ahead)) return false;
+            if (!following.tryToBegin()) return false;
+            sent.isFollowed = true;
+            followed = sent;
+            return true;
+        }
+
+        /** X17: the commit that the attempt which is now to begin follows, if it does. */
+        public @Nullable SentCommit followed() {
+            return followed;
+        }
+
+        /** @param readings of the attempt, or null if no other could use them */
+        public void commits(@Nullable Readings<?> readings) {
+            committing = readings;
+        }
+
+        /** X17. Only guards at one shard are judged in order, and so keep a commit from waiting at a blank that will never be filled. */
+        boolean hasRunAhead(boolean takesLocks) {
+            return followed != null && !followed.hasCommitted() && (takesLocks || followed.isDoomed());
+        }
+
+        /** X17: for a commit of one write that has just left. Null if nobody can follow it. */
+        @Nullable
+        SentCommit offerToFollowers(ChangeSet changes, long[] blanks, RootSet rootSet) {
+            if (committing == null || !changes.readsAllThatItWrites()) return null;
+            SentCommit sent = new SentCommit(committing, changes, blanks, rootSet, followed);
+            place.sent = sent;
+            for (Runnable next : place.takeThoseBehind()) loop.after(0, next);
+            return sent;
+        }
+
+        void committed(long tookNs) {
+            commitNs[0] = commitNs[1];
+            commitNs[1] = tookNs;
+            following.committed(followed != null);
+            leave();
         }
 
         private void beginTurn(long backOffNs) {
@@ -296,6 +369,7 @@ public final class Contention {
 
         /** The transaction has ended, or goes on elsewhere. */
         public void leave() {
+            followed = null;
             withdraw();
             leaveQueues();
         }
@@ -324,7 +398,7 @@ public final class Contention {
             long claimed = access.claimed();
             if (objects.size() == Limit.CLAIMED_OBJECTS.max() && !objects.containsKey(claimed)) return;
             objects.merge(claimed, access.use(), ClaimedUse::and);
-            if (isAt(obstacle, access)) queues.want(place, access);
+            if (isLarge || isAt(obstacle, access)) queues.want(place, access);
         }
 
         /** An attempt's thread may ask, since this changes only between attempts. */
@@ -349,6 +423,7 @@ public final class Contention {
 
         /** Lets the next in each queue go on. If this is lost, the claim lapses. */
         void withdraw() {
+            if (isLarge && hasTurn()) largeClaimNs = loop.now();
             for (int shard : claimedAt) withdrawFrom(shard);
             claimedAt = Set.of();
             endRounds();
@@ -404,6 +479,7 @@ public final class Contention {
 
             void send() {
                 if (number == 0) number = ++lastNumber;
+                if (isLarge) largeClaimNs = loop.now();
                 Round last = round;
                 round = this;
                 Map<Integer, Map<Long, ClaimedUse>> byShard = new TreeMap<>();

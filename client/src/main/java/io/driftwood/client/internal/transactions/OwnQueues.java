@@ -3,13 +3,16 @@ package io.driftwood.client.internal.transactions;
 import static java.util.Objects.requireNonNull;
 
 import io.driftwood.wire.Invariants;
+import io.driftwood.wire.TableLayout;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,18 +28,37 @@ final class OwnQueues {
 
     private long lastTicket;
 
-    /** The {@link Access#fields} of one object that a transaction reads, and those that it changes. */
-    private record Fields(long read, long changed) {
+    /**
+     * The {@link Access#fields} of one object that a transaction reads, and those that it changes.
+     *
+     * @param keys their hashes, if it uses only keys of a table, and otherwise null. Two transactions of a hundred keys each would nearly
+     *     always share a bit somewhere
+     */
+    private record Fields(long read, long changed, int @Nullable [] keys) {
+        private static final int MAX_KEYS = 16;
+
         static Fields of(Access access) {
-            return access.writes() ? new Fields(0, access.fields()) : new Fields(access.fields(), 0);
+            byte[] key = access.key();
+            int[] keys = key == null ? null : new int[] {TableLayout.hash(key, 0, key.length)};
+            return access.writes() ? new Fields(0, access.fields(), keys) : new Fields(access.fields(), 0, keys);
         }
 
         Fields and(Fields other) {
-            return new Fields(read | other.read, changed | other.changed);
+            int[] both = keys == null || other.keys == null || keys.length >= MAX_KEYS
+                    ? null
+                    : Arrays.equals(keys, other.keys)
+                            ? keys
+                            : IntStream.concat(IntStream.of(keys), IntStream.of(other.keys))
+                                    .distinct()
+                                    .toArray();
+            return new Fields(read | other.read, changed | other.changed, both);
         }
 
         boolean clashWith(Fields other) {
-            return ((read & other.changed) | (changed & other.read)) != 0;
+            if (((read & other.changed) | (changed & other.read)) == 0) return false;
+            if (keys == null || other.keys == null) return true;
+            for (int key : keys) for (int its : other.keys) if (key == its) return true;
+            return false;
         }
     }
 
@@ -48,8 +70,19 @@ final class OwnQueues {
         /** What those who wait for this one do when it has left. Each waits for just one, so a turn wakes only the next. */
         private List<Runnable> behind = new ArrayList<>();
 
+        /** X17: its commit, while that is on its way, if another may follow it. */
+        @Nullable
+        SentCommit sent;
+
+        /** It also runs when that commit leaves. */
         void whenGone(Runnable next) {
             behind.add(next);
+        }
+
+        List<Runnable> takeThoseBehind() {
+            List<Runnable> next = behind;
+            behind = new ArrayList<>();
+            return next;
         }
     }
 
@@ -70,9 +103,8 @@ final class OwnQueues {
             Map<Long, Waiter> queue = queues.get(object);
             if (queue != null && queue.remove(waiter.ticket) != null && queue.isEmpty()) queues.remove(object);
         }
-        List<Runnable> next = waiter.behind;
-        waiter.behind = new ArrayList<>();
-        return next;
+        waiter.sent = null;
+        return waiter.takeThoseBehind();
     }
 
     /** The nearest of those that it must wait for, or null if it has its turn. */
@@ -86,12 +118,28 @@ final class OwnQueues {
         return null;
     }
 
-    /** One of these writes that would make a transaction with an earlier turn lose, or null. */
+    /** X17: whether that is the nearest of those that it must wait for, in each queue where there is one. */
+    boolean waitsOnlyFor(Waiter waiter, Waiter ahead) {
+        for (Map.Entry<Long, Fields> wanted : waiter.wanted.entrySet()) {
+            Waiter rival = rival(wanted.getKey(), wanted.getValue(), waiter.ticket);
+            if (rival != null && rival != ahead) return false;
+        }
+        return true;
+    }
+
+    /**
+     * One of these writes that would make a transaction with an earlier turn lose, or null.
+     *
+     * @param follows X17: whether the writer has allowed for commits that have left
+     */
     @Nullable
-    Access outOfTurn(List<Access> writes, @Nullable Waiter writer) {
+    Access outOfTurn(List<Access> writes, @Nullable Waiter writer, boolean follows) {
         if (queues.isEmpty()) return null;
         long ticket = writer == null ? Long.MAX_VALUE : writer.ticket;
-        for (Access write : writes) if (rival(write.claimed(), Fields.of(write), ticket) != null) return write;
+        for (Access write : writes) {
+            Waiter rival = rival(write.claimed(), Fields.of(write), ticket);
+            if (rival != null && !(follows && rival.sent != null)) return write;
+        }
         return null;
     }
 

@@ -1,0 +1,129 @@
+package io.driftwood.client;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.driftwood.client.internal.transactions.Access;
+import io.driftwood.wire.Refs;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers an attempt's reads from its {@link Foresight}, with the guards that the same answers from the cluster would have left. Each
+ * method gives null if the cluster must be asked. No reply has shown these guards to hold, so even an attempt that only reads validates them.
+ */
+final class ForeseenReads {
+    private final Workspace work;
+    final Foresight foresight;
+
+    ForeseenReads(Workspace work, Foresight foresight) {
+        this.work = work;
+        this.foresight = foresight;
+    }
+
+    /** X18: reads all that an earlier attempt did, side by side. It never fails: the body will meet the failure if it asks again. */
+    static CompletableFuture<Foresight> readAhead(Workspace work, List<Answer> earlier) {
+        Workspace scout = new Workspace(work.owner, work.leases);
+        List<Answer> answers = new ArrayList<>();
+        scout.answers = answers;
+        return CompletableFuture.allOf(earlier.stream()
+                        .map(each -> each.askAgain(scout, work.owner.handle(each.object())))
+                        .toArray(CompletableFuture[]::new))
+                .handle((none, failure) -> new Foresight(answers));
+    }
+
+    @Nullable
+    CompletableFuture<View> read(long id, ReadPath path) {
+        synchronized (work) {
+            if (!foresight.hasImage(id)) return null;
+            return walk(id, path).thenApply(tree -> noted(new Answer.Whole(id, path, tree), tree));
+        }
+    }
+
+    @Nullable
+    CompletableFuture<View> read(long id, SomeFields fields) {
+        synchronized (work) {
+            View view = foresight.fields(work.owner, id, fields);
+            if (view == null) return read(id, ReadPath.NONE);
+            fields.forEachGuard(view, this::expect);
+            return completedFuture(noted(new Answer.Fields(id, fields, view), view));
+        }
+    }
+
+    @Nullable
+    CompletableFuture<@Nullable View> follow(long id, int field, ReadPath path) {
+        synchronized (work) {
+            View link = foresight.fields(work.owner, id, SomeFields.ref(field));
+            if (link == null && foresight.hasImage(id)) link = take(id);
+            if (link == null || field >= link.refCount()) return null;
+            long target = link.getId(field);
+            expect(new Access.ExpectRef(id, field, target));
+            if (target == Refs.NULL) return CompletableFuture.<@Nullable View>completedFuture(null);
+            return walk(target, path)
+                    .<@Nullable View>thenApply(tree -> noted(new Answer.Link(id, field, path, tree), tree));
+        }
+    }
+
+    @Nullable
+    CompletableFuture<Lookup> lookUp(long table, byte[] key, @Nullable ReadPath path) {
+        synchronized (work) {
+            Foresight.Slot slot = foresight.take(table, key);
+            if (slot == null) return null;
+            expect(new Access.ExpectEntry(table, slot.tag(), key, slot.value()));
+            Ref value = slot.value() == Refs.NULL ? null : work.owner.handle(slot.value());
+            CompletableFuture<@Nullable View> read = value == null || path == null
+                    ? CompletableFuture.<@Nullable View>completedFuture(null)
+                    : walk(slot.value(), path).<@Nullable View>thenApply(tree -> tree);
+            return read.thenApply(tree -> noted(
+                    new Answer.Entry(table, key, path, slot, tree),
+                    new Lookup(work.owner.handle(table), slot.tag(), slot.entries(), value, tree)));
+        }
+    }
+
+    private <T> T noted(Answer answer, T result) {
+        synchronized (work) {
+            if (!work.hasEnded) work.note(answer);
+            return result;
+        }
+    }
+
+    private void expect(Access guard) {
+        work.addUnproven(List.of(guard));
+    }
+
+    /** The caller holds the monitor. */
+    private @Nullable View take(long id) {
+        // Nothing would validate it.
+        if (work.hasEnded) return null;
+        View view = foresight.take(work.owner, id);
+        if (view != null && !view.isImmutable() && work.isNewReading(view)) expect(view.expectation());
+        return view;
+    }
+
+    /** What a path leads to that was not foreseen is read from the cluster. */
+    private CompletableFuture<View> walk(long start, ReadPath path) {
+        Map<Long, View> taken = new HashMap<>();
+        OwnChanges.Source source = new OwnChanges.Source() {
+            @Override
+            public CompletableFuture<View> read(long id, ReadPath rest) {
+                return NotedRead.of(work, work.owner.handle(id), rest);
+            }
+
+            @Override
+            public @Nullable CompletableFuture<?> unsettled(long id) {
+                return null;
+            }
+
+            @Override
+            public @Nullable View changed(long id, @Nullable View read) {
+                synchronized (work) {
+                    return read != null ? read : taken.computeIfAbsent(id, ForeseenReads.this::take);
+                }
+            }
+        };
+        return new OwnChanges(source, start, path).read();
+    }
+}
