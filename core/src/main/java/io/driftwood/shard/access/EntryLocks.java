@@ -1,7 +1,6 @@
 package io.driftwood.shard.access;
 
 import static io.driftwood.shard.access.LongHeaps.EMPTY;
-import static java.util.Objects.requireNonNull;
 
 import io.driftwood.wire.TableLayout;
 
@@ -21,24 +20,29 @@ public final class EntryLocks {
     private static final int MAX_KEY_BYTES = 256;
     private static final int MAX_TABLE_BYTES = 32 << 10;
 
+    /** A longer list is not searched for locks that others of its own cover. */
+    private static final int MAX_COMPARED_LOCKS = 48;
+
+    // Of one key, or of all the keys of a table: heaps of their ranks. The writers are users too.
+    private static final int USERS = 0;
+    private static final int WRITERS = 1;
+
+    /** A count, which only a table has. */
+    private static final int INSERTIONS = 2;
+
+    static final int FIELDS = 3;
+
     private final LongHeaps heaps;
-    private final RowTable<Holders> tables;
-    private final RowTable<Holders> keys;
-    private final Holders nobody = new Holders();
 
-    /** Of one key, or of all the keys of a table. */
-    private static final class Holders extends RowTable.Row<Holders> {
-        // Heaps of their ranks. The writers are users too.
-        int users;
-        int writers;
+    /** Its rows are shared with the {@link ObjectLocks}, since whoever asks of one asks of the other. */
+    private final RowTable tables;
 
-        int insertions;
-    }
+    private final RowTable keys;
 
-    EntryLocks(LongHeaps heaps, long seed) {
+    EntryLocks(LongHeaps heaps, RowTable tables, long seed) {
         this.heaps = heaps;
-        this.tables = new RowTable<>(seed, Holders::new);
-        this.keys = new RowTable<>(seed, Holders::new);
+        this.tables = tables;
+        this.keys = new RowTable(seed, INSERTIONS);
     }
 
     /** Whether a write of such a key may go by that key's lock. If not, it needs the table to itself. */
@@ -46,71 +50,80 @@ public final class EntryLocks {
         return tableBytes <= MAX_TABLE_BYTES && keyBytes <= MAX_KEY_BYTES;
     }
 
-    private Holders on(long table) {
-        Holders holders = tables.find(table, 0);
-        return holders == null ? nobody : holders;
+    private int on(long table, int field) {
+        return tables.get(tables.find(table, 0), field);
     }
 
-    private Holders on(long table, byte[] key, int at, int length) {
-        Holders holders = keys.find(table, TableLayout.hash(key, at, length));
-        return holders == null ? nobody : holders;
+    private int on(long table, byte[] key, int at, int length, int field) {
+        return keys.get(keys.find(table, TableLayout.hash(key, at, length)), field);
     }
 
     public void checkReadable(long table, byte[] key, int at, int length) {
-        if (hasWriters(table)) ObjectLocks.checkNone(heaps, on(table, key, at, length).writers, table);
+        if (hasWriters(table)) ObjectLocks.checkNone(heaps, on(table, key, at, length, WRITERS), table);
     }
 
     public void checkWritable(long table, byte[] key, int at, int length) {
-        if (on(table).users != EMPTY) ObjectLocks.checkNone(heaps, on(table, key, at, length).users, table);
+        if (on(table, USERS) != EMPTY) ObjectLocks.checkNone(heaps, on(table, key, at, length, USERS), table);
     }
 
     /** How many entries a table may have and still take a value. A decision can't fail, so each pending insertion keeps a place. */
     public int capacity(long table, int asked) {
-        return Math.min(asked, TableLayout.MAX_ENTRIES - on(table).insertions);
+        return Math.min(asked, TableLayout.MAX_ENTRIES - on(table, INSERTIONS));
     }
 
     void checkNoWriters(long table) {
-        ObjectLocks.checkNone(heaps, on(table).writers, table);
+        ObjectLocks.checkNone(heaps, on(table, WRITERS), table);
     }
 
     void checkNoUsers(long table) {
-        ObjectLocks.checkNone(heaps, on(table).users, table);
+        ObjectLocks.checkNone(heaps, on(table, USERS), table);
     }
 
     boolean hasWriters(long table) {
-        return on(table).writers != EMPTY;
+        return on(table, WRITERS) != EMPTY;
     }
 
     void add(LockList locks, int lock, long rank) {
         Lock.KeyUse use = locks.keyUse(lock);
-        int node = locks.nodes(lock);
-        add(tables.open(locks.object(lock), 0), use, node, rank);
-        if (use != Lock.KeyUse.READ_TAG) add(keys.open(locks.object(lock), locks.part(lock)), use, node + 2, rank);
+        // An edit of a key comes with a guard on it and one on the tag, whose locks would keep out nobody else.
+        if (!use.writes() && locks.count() <= MAX_COMPARED_LOCKS && locks.isCoveredByAWrite(lock)) {
+            locks.setPlace(lock, EMPTY, RowTable.NONE, RowTable.NONE);
+            return;
+        }
+        int node = heaps.takeNodes();
+        int row = tables.open(locks.object(lock), 0);
+        int keyRow = use == Lock.KeyUse.READ_TAG ? RowTable.NONE : keys.open(locks.object(lock), locks.part(lock));
+        add(tables, row, use, node, rank);
+        if (keyRow != RowTable.NONE) add(keys, keyRow, use, node + 2, rank);
+        if (use == Lock.KeyUse.INSERT) tables.set(row, INSERTIONS, tables.get(row, INSERTIONS) + 1);
+        locks.setPlace(lock, node, row, keyRow);
     }
 
-    private void add(Holders holders, Lock.KeyUse use, int node, long rank) {
-        holders.users = heaps.add(holders.users, node, rank);
-        if (use.writes()) holders.writers = heaps.add(holders.writers, node + 1, rank);
-        if (use == Lock.KeyUse.INSERT) holders.insertions++;
+    private void add(RowTable rows, int row, Lock.KeyUse use, int node, long rank) {
+        rows.push(row, USERS, heaps, node, rank);
+        if (use.writes()) rows.push(row, WRITERS, heaps, node + 1, rank);
     }
 
     void remove(LockList locks, int lock) {
         Lock.KeyUse use = locks.keyUse(lock);
         int node = locks.nodes(lock);
-        remove(tables, locks.object(lock), 0, use, node);
-        if (use != Lock.KeyUse.READ_TAG) remove(keys, locks.object(lock), locks.part(lock), use, node + 2);
+        int row = locks.objectRow(lock);
+        if (use == Lock.KeyUse.INSERT) tables.set(row, INSERTIONS, tables.get(row, INSERTIONS) - 1);
+        remove(tables, row, use, node);
+        if (use != Lock.KeyUse.READ_TAG) remove(keys, locks.partRow(lock), use, node + 2);
     }
 
-    private void remove(RowTable<Holders> rows, long table, int hash, Lock.KeyUse use, int node) {
-        Holders holders = requireNonNull(rows.find(table, hash));
-        holders.users = heaps.remove(holders.users, node);
-        if (use.writes()) holders.writers = heaps.remove(holders.writers, node + 1);
-        if (use == Lock.KeyUse.INSERT) holders.insertions--;
-        if (holders.users == EMPTY) rows.recycle(holders);
+    private void remove(RowTable rows, int row, Lock.KeyUse use, int node) {
+        rows.pull(row, USERS, heaps, node);
+        if (use.writes()) rows.pull(row, WRITERS, heaps, node + 1);
+        rows.closeIfEmpty(row);
+    }
+
+    int fetch(int keyRow) {
+        return keys.get(keyRow, USERS);
     }
 
     void clear() {
-        tables.clear();
         keys.clear();
     }
 }

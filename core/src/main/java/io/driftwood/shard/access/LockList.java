@@ -1,5 +1,7 @@
 package io.driftwood.shard.access;
 
+import static io.driftwood.wire.Invariants.check;
+
 import io.driftwood.wire.BoundedAdd;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
@@ -20,8 +22,11 @@ public final class LockList {
     private static final int LEAST = 3;
     private static final int MOST = 4;
 
-    /** Where it is in the {@link LongHeaps}, once it is held. */
-    private static final int NODES = 5;
+    /** Once it is held: its nodes in the {@link LongHeaps}, and the rows of its object and of its long or key. */
+    private static final int PLACE = 5;
+
+    private static final int PLACE_BITS = 21;
+    private static final int PLACE_MASK = (1 << PLACE_BITS) - 1;
 
     private static final int LONGS = 6;
 
@@ -62,12 +67,34 @@ public final class LockList {
         return locks[LONGS * lock + MOST];
     }
 
+    /** {@link LongHeaps#EMPTY} if another lock of the list does for it. */
     int nodes(int lock) {
-        return (int) locks[LONGS * lock + NODES];
+        return (int) locks[LONGS * lock + PLACE] & PLACE_MASK;
     }
 
-    void setNodes(int lock, int nodes) {
-        locks[LONGS * lock + NODES] = nodes;
+    int objectRow(int lock) {
+        return (int) (locks[LONGS * lock + PLACE] >>> PLACE_BITS) & PLACE_MASK;
+    }
+
+    int partRow(int lock) {
+        return (int) (locks[LONGS * lock + PLACE] >>> (2 * PLACE_BITS));
+    }
+
+    void setPlace(int lock, int nodes, int objectRow, int partRow) {
+        check((nodes | objectRow | partRow) <= PLACE_MASK, "X5: the locks are bounded");
+        locks[LONGS * lock + PLACE] = nodes | ((long) objectRow << PLACE_BITS) | ((long) partRow << (2 * PLACE_BITS));
+    }
+
+    /** For a lock that reads a key or a tag: whether an earlier one writes that key, or for a tag any key of that table. */
+    boolean isCoveredByAWrite(int lock) {
+        long table = object(lock);
+        for (int other = 0; other < lock; other++) {
+            if (object(other) != table
+                    || kind(other) != Lock.ON_KEY
+                    || !keyUse(other).writes()) continue;
+            if (keyUse(lock) == Lock.KeyUse.READ_TAG || part(other) == part(lock)) return true;
+        }
+        return false;
     }
 
     public void addShared(long object, int longField) {
@@ -112,7 +139,7 @@ public final class LockList {
         for (int at = LONGS * from; at < last; at += LONGS) {
             if (locks[at + OBJECT] == locks[last + OBJECT]
                     && locks[at + WHAT] == locks[last + WHAT]
-                    && Arrays.equals(locks, at + DELTA, at + NODES, locks, last + DELTA, last + NODES)) {
+                    && Arrays.equals(locks, at + DELTA, at + PLACE, locks, last + DELTA, last + PLACE)) {
                 count--;
                 return true;
             }

@@ -60,6 +60,10 @@ final class LongHeaps {
         firstFree = EMPTY;
     }
 
+    int fetch(int node) {
+        return links[LINKS * node + CHILD];
+    }
+
     long greatest(int heap) {
         return values[heap];
     }

@@ -2,75 +2,68 @@ package io.driftwood.shard.access;
 
 import static io.driftwood.shard.access.LongHeaps.EMPTY;
 import static io.driftwood.wire.Invariants.check;
-import static java.util.Objects.requireNonNull;
 
 import io.driftwood.wire.BoundedAdd;
 import io.driftwood.wire.Outcome;
 
 /** X5, X10: the locks on objects and on their longs, as the ranks of their holders. A refusal names the highest rank that is in the way. */
 final class ObjectLocks {
+    // An object's row begins with the fields of the locks on its keys. Each of these is a heap of ranks.
+    private static final int WRITER = EntryLocks.FIELDS;
+    private static final int READERS = WRITER + 1;
+
+    /** Those who have read every long. */
+    private static final int WHOLE_READERS = WRITER + 2;
+
+    private static final int ADDERS = WRITER + 3;
+
+    static final int FIELDS = WRITER + 4;
+
     private final LongHeaps heaps;
-    private final RowTable<Holders> objects;
-    private final RowTable<Escrow> longs;
-    private final Holders nobody = new Holders();
-    private final Escrow nothingPending = new Escrow();
+    private final RowTable objects;
+    private final Escrow longs;
 
-    /** Each is a heap of ranks. */
-    private static final class Holders extends RowTable.Row<Holders> {
-        int writer;
-        int readers;
-
-        /** Those who have read every long. */
-        int wholeReaders;
-
-        int adders;
-    }
-
-    ObjectLocks(LongHeaps heaps, long seed) {
+    ObjectLocks(LongHeaps heaps, RowTable objects, long seed) {
         this.heaps = heaps;
-        this.objects = new RowTable<>(seed, Holders::new);
-        this.longs = new RowTable<>(seed, Escrow::new);
+        this.objects = objects;
+        this.longs = new Escrow(heaps, seed);
     }
 
-    private Holders on(long object) {
-        Holders holders = objects.find(object, 0);
-        return holders == null ? nobody : holders;
-    }
-
-    private Escrow on(long object, int field) {
-        Escrow escrow = longs.find(object, field);
-        return escrow == null ? nothingPending : escrow;
+    private int holders(long object, int kind) {
+        return objects.get(objects.find(object, 0), kind);
     }
 
     boolean hasWriter(long object) {
-        return on(object).writer != EMPTY;
+        return holders(object, WRITER) != EMPTY;
     }
 
     boolean hasAdders(long object) {
-        return on(object).adders != EMPTY;
+        return holders(object, ADDERS) != EMPTY;
     }
 
     void checkNoWriter(long object) {
-        checkNone(heaps, on(object).writer, object);
+        checkNone(heaps, holders(object, WRITER), object);
     }
 
     void checkUnread(long object) {
-        checkNone(heaps, on(object).readers, object);
+        checkNone(heaps, holders(object, READERS), object);
     }
 
     void checkUnread(long object, int field) {
-        Holders holders = on(object);
-        if (holders.readers == EMPTY) return;
-        checkNone(heaps, holders.wholeReaders, object);
-        checkNone(heaps, on(object, field).readers, object);
+        int row = objects.find(object, 0);
+        if (objects.get(row, READERS) == EMPTY) return;
+        checkNone(heaps, objects.get(row, WHOLE_READERS), object);
+        checkNone(heaps, longs.readers(object, field), object);
     }
 
     void checkNoAdds(long object, int field) {
-        checkNone(heaps, field == LockTable.ALL_LONGS ? on(object).adders : on(object, field).adders, object);
+        int adders = holders(object, ADDERS);
+        if (adders != EMPTY)
+            checkNone(heaps, field == LockTable.ALL_LONGS ? adders : longs.adders(object, field), object);
     }
 
     boolean isWithinBounds(long object, int field, long value, BoundedAdd add) {
-        Escrow.Verdict verdict = on(object, field).judge(value, add, heaps);
+        Escrow.Verdict verdict = longs.judge(object, field, value, add);
         if (verdict == Escrow.Verdict.WAIT) checkNoAdds(object, field);
         check(verdict != Escrow.Verdict.WAIT, "X10: an add waits only for pending ones");
         return verdict == Escrow.Verdict.ADMIT;
@@ -82,51 +75,37 @@ final class ObjectLocks {
 
     /** A lock's first node is among its object's holders, and the others are among those of its long. */
     void add(LockList locks, int lock, long rank) {
-        long object = locks.object(lock);
         int field = locks.part(lock);
-        int node = locks.nodes(lock);
-        Holders holders = objects.open(object, 0);
+        int node = heaps.takeNodes();
+        int row = objects.open(locks.object(lock), 0);
+        int partRow = RowTable.NONE;
         Lock kind = locks.kind(lock);
-        if (kind == Lock.EXCLUSIVE) {
-            check(holders.writer == EMPTY, "X5: an object has one writer");
-            holders.writer = heaps.add(holders.writer, node, rank);
-        } else if (kind == Lock.ADD) {
-            holders.adders = heaps.add(holders.adders, node, rank);
-            longs.open(object, field).add(locks, lock, rank, heaps, node + 1);
-        } else {
-            holders.readers = heaps.add(holders.readers, node, rank);
-            if (field == LockTable.ALL_LONGS) {
-                holders.wholeReaders = heaps.add(holders.wholeReaders, node + 1, rank);
-            } else if (field != LockTable.NO_LONG) {
-                Escrow escrow = longs.open(object, field);
-                escrow.readers = heaps.add(escrow.readers, node + 1, rank);
-            }
-        }
+        check(kind != Lock.EXCLUSIVE || objects.get(row, WRITER) == EMPTY, "X5: an object has one writer");
+        objects.push(row, heapOf(kind), heaps, node, rank);
+        if (kind == Lock.SHARED && field == LockTable.ALL_LONGS)
+            objects.push(row, WHOLE_READERS, heaps, node + 1, rank);
+        else if (kind != Lock.EXCLUSIVE && field != LockTable.NO_LONG) partRow = longs.add(locks, lock, rank, node + 1);
+        locks.setPlace(lock, node, row, partRow);
+    }
+
+    private static int heapOf(Lock kind) {
+        return kind == Lock.EXCLUSIVE ? WRITER : kind == Lock.ADD ? ADDERS : READERS;
     }
 
     void remove(LockList locks, int lock) {
-        long object = locks.object(lock);
-        int field = locks.part(lock);
         int node = locks.nodes(lock);
-        Holders holders = requireNonNull(objects.find(object, 0));
-        Lock kind = locks.kind(lock);
-        if (kind == Lock.EXCLUSIVE) holders.writer = heaps.remove(holders.writer, node);
-        else if (kind == Lock.ADD) holders.adders = heaps.remove(holders.adders, node);
-        else holders.readers = heaps.remove(holders.readers, node);
+        int row = locks.objectRow(lock);
+        objects.pull(row, heapOf(locks.kind(lock)), heaps, node);
+        if (locks.partRow(lock) != RowTable.NONE) longs.remove(locks, lock, node + 1);
+        else if (locks.part(lock) == LockTable.ALL_LONGS) objects.pull(row, WHOLE_READERS, heaps, node + 1);
+        objects.closeIfEmpty(row);
+    }
 
-        if (field == LockTable.ALL_LONGS) {
-            holders.wholeReaders = heaps.remove(holders.wholeReaders, node + 1);
-        } else if (kind != Lock.EXCLUSIVE && field != LockTable.NO_LONG) {
-            Escrow escrow = requireNonNull(longs.find(object, field));
-            if (kind == Lock.ADD) escrow.remove(locks.delta(lock), heaps, node + 1);
-            else escrow.readers = heaps.remove(escrow.readers, node + 1);
-            if ((escrow.readers | escrow.adders) == EMPTY) longs.recycle(escrow);
-        }
-        if ((holders.writer | holders.readers | holders.adders) == EMPTY) objects.recycle(holders);
+    int fetch(int partRow) {
+        return longs.fetch(partRow);
     }
 
     void clear() {
-        objects.clear();
         longs.clear();
     }
 }
