@@ -43,6 +43,7 @@ public final class Simulation {
     private static final int UPGRADE_EVERY = 3;
 
     private static final int PROTECTED_ROOT_PERCENT = 25;
+    private static final int STACK_PERCENT = 15;
     private static final int WIDE_OBJECT_PERCENT = 15;
     private static final int STAGED_RACE_PERCENT = 30;
     private static final int SHARED_DOMAINS_PERCENT = 25;
@@ -111,6 +112,9 @@ public final class Simulation {
                 : null;
         if (random.chance(SHARED_DOMAINS_PERCENT)) cluster.shareDomains(random.split());
         if (random.chance(ANCHORS_PERCENT)) cluster.keepAnchors();
+        // With luck of its own, so that the other seeds' runs are as they were.
+        SeededRandom stackLuck = new SeededRandom(31 * seed + 17);
+        if (isRoomy && stackLuck.chance(STACK_PERCENT)) workload.beginStacking(stackLuck);
         if (detail == Detail.FRAMES) net.tapArrivals(frame -> world.log("    " + frame));
     }
 

@@ -129,6 +129,12 @@ public final class Workload implements ExternalRoots, AutoCloseable {
         keepPlaying(wide::nextGapNs, wide::playInOneOf);
     }
 
+    /** From now on crowds of each program's transactions also push onto one stack. */
+    public void beginStacking(SeededRandom luck) {
+        var stack = new StackWorkload(world, fixtures, luck);
+        keepPlaying(stack::nextGapNs, stack::playInOneOf);
+    }
+
     private void keepPlaying(LongSupplier gapNs, Consumer<List<SimulatedProgram>> game) {
         world.after(gapNs.getAsLong(), () -> {
             if (stopped) return;
