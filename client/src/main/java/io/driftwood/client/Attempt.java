@@ -522,7 +522,7 @@ final class Attempt<T extends @Nullable Object> extends Workspace
             public boolean done(@Nullable Void none) {
                 SentCommit followed = loser.followed();
                 if (followed != null && heir != null && committing == engine) inherit(followed, heir);
-                return super.done(none);
+                return super.done(null);
             }
         };
         committing.start(() -> committing.program.awaitTurn(loser, wanted, conflict.obstacle, tookNs, why, turn), turn);
