@@ -1,0 +1,28 @@
+# A restart at 70% of the peak
+
+**Decision.** Each node still leads one shard, so **the aim of a p99 under 20 ms from 2 s after a kill is missed.** One survivor leads two shards until the restarted node takes its own back, and that takes over 12 s.
+
+**How we knew.** The [probes](time-on-eight-cores.md), at `90e1f76c` and 210,000 replans a second, with `--kill-at 2 --restart-at 6`. One run was on disk and one in memory.
+
+| | on disk | in memory |
+|---|---|---|
+| each second's p99 from the kill, ms | 352, 1,036, 842, 66, 242, 167, and then 18 to 44 | 358, 117, 35, 172, and then 6 to 48 |
+| turns of the node that leads two, 2 to 5 s after the kill; 11 to 15 s after, ms | 6.7; 2.4 | 2.5; 1.3 |
+| turns of the other two | 0.2 to 0.3 | 0.2 |
+| log that the restarted node had yet to apply, 7 to 11 s after its start | up to 870 MB | up to 1,100 MB |
+
+- **The survivors are not overloaded. One is.** It does 140% of what it did at the peak, and each mark takes it over.
+- **The lead is not taken back too soon,** but late. The node takes 4 s to start and read its log through. It then replays up to three times each shard's state, on its second core, where its JIT waits all the time and runs for a fifth of it.
+  Meanwhile its leaders send it the 280 MB that each shard has logged, at 33 MB/s for each node.
+
+## More shards
+
+With three for each node, a dead node's could go to three survivors. One run each, killed at 210,000, and both spoiled by stalls of the disk:
+
+| shards for each node | p50 and p99 at 150,000, ms | the survivors' turns, 2 to 8 s after the kill |
+|---|---|---|
+| 1 | 2.7 to 3.6, and 5 to 9, in six runs | 2.5 to 6.7 on one, and 0.2 |
+| 2 | 4.1, 10 | 2.7, 1.5, 0.6 |
+| 3 | 3.4, 8 | 1.5, 0.9, 0.5 |
+
+Elections take no account of load, so three still did not spread evenly. They cost every replan something, to help in a rare quarter of a minute. `--shards-per-node` remains for those who want that.
