@@ -81,6 +81,13 @@ groups:
           summary: "{{ $labels.instance }} can't use its files of credentials, and keeps the earlier ones. Mend them before it restarts."
 
       # Fit the next three limits to your disks and your network.
+      - alert: DriftwoodContention
+        expr: sum by (job) (rate(driftwood_attempts_lost_total[5m])) > 5 + 2 / 3 * sum by (job) (rate(driftwood_attempts_committed_total[5m]))
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Over 40% of transactions' attempts lose, {{ $value | humanize }} a second. Run `driftwood top`."
+
       - alert: DriftwoodSlowRequests
         expr: histogram_quantile(0.99, sum by (job, group, kind, le) (rate(driftwood_shard_request_seconds_bucket[5m]))) > 0.1
         for: 10m
