@@ -44,6 +44,7 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | [Reading a plan in one request](home-copies.md) | The home keeps copies of the immutable objects that it has posted | 1.3 requests for a read, where there were 2.1. The median fell by a fifth |
 | [Waiting for a lock](lock-wakes.md) | The leader wakes whoever it has turned down, and a single attempt's commit loses at once | A booking replan's p99 is about halved |
 | [Transactions that keep losing](contention.md) | After four conflicts, queue for the objects | 14 of 15 long transactions were refused, and now none. One hot object does 41% fewer |
+| [Seeing contention and memory](seeing-inside.md) | Shards name conflicts, programs count attempts, and leaders sample only when asked | One program's callers lost half of their attempts, and the shard saw no conflict |
 | [Leases of messages](message-leases.md) | Keep a message in its channel until it is acknowledged, which a commit can do | Three kills of a worker lost 32 of 10,000 jobs, and three open bugs had proofs that the old contract could not be kept |
 | [Watches](watches.md) | Run a read-only transaction again when its read set changes, and let leaders forget | A plain read of a key could show half of a transaction, and every lost message is mended by repeating one |
 | [Receiving in a transaction](receiving-in-a-transaction.md) | A body blocks for its message, or acknowledges a lease | Five rules for whether a future's value was seen each lost a message or refused a commit |

@@ -32,8 +32,9 @@ final class NamedMaps {
     private long giveUpNs;
 
     /** @param keys null for an index */
-    record Tree(String name, long root, @Nullable StoredKeys keys) {
-        static final Tree UNKNOWN = new Tree("", 0, null);
+    record Tree(
+            String map, String index, long root, @Nullable StoredKeys keys) {
+        static final Tree UNKNOWN = new Tree("", "", 0, null);
 
         /** Null unless that is the whole of one of a map's own keys. */
         @Nullable
@@ -85,11 +86,11 @@ final class NamedMaps {
                 Ref target = scope.getRoot(name);
                 View header = target == null ? null : scope.read(target);
                 if (header == null || header.type() != StoredKeys.MAP_TYPE) continue;
-                all.add(new Tree("'" + name + "'", header.getId(0), new StoredKeys(header.getString(0))));
+                all.add(new Tree(name, "", header.getId(0), new StoredKeys(header.getString(0))));
                 for (int field = 1; field < Math.min(header.refCount(), header.bytesCount()); field++) {
                     if (header.getRef(field) == null) continue;
                     String index = header.getString(field).split(" ", 2)[0];
-                    all.add(new Tree("'" + name + "' by '" + index + "'", header.getId(field), null));
+                    all.add(new Tree(name, index, header.getId(field), null));
                 }
             }
         } catch (DriftwoodException | IllegalArgumentException cannotLook) {

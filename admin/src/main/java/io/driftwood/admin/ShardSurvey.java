@@ -22,7 +22,6 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Has every shard's leader take a sample or make a scan, all at once. A shard that can't is named, with the reason, and the others still count. */
@@ -91,7 +90,7 @@ final class ShardSurvey {
                 answers,
                 missing.entrySet().stream()
                         .map(each -> new MissingShards(each.getValue(), each.getKey()))
-                        .collect(Collectors.toList()));
+                        .toList());
     }
 
     private Outcome follow(int shard) throws InterruptedException {
@@ -125,9 +124,6 @@ final class ShardSurvey {
 
     private static String reasonFor(BadArgumentException refusal, ClusterStatus.@Nullable Node leader) {
         String words = String.valueOf(refusal.getMessage());
-        // Every other node would say the same.
-        if (words.contains(AdminCommand.ONLY_AN_OPERATOR))
-            throw new CommandException("only an operator may look into shards: connect with the operator's credential");
         if (words.contains(AdminCommand.NOT_THE_LEADER)) return "no leader is known. See `driftwood status`";
         if (leader == null || !words.contains(AdminCommand.UNKNOWN))
             return nameOf(leader) + " says: " + words.replaceFirst("\\.$", "");

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -24,6 +25,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Puts the shards' samples together with what programs have told the coordinator, and gives it all names. */
 public final class Top {
@@ -34,7 +37,7 @@ public final class Top {
     private final Map<Long, Row> reads = new LinkedHashMap<>();
     private final Map<Long, Row> writes = new LinkedHashMap<>();
     private final Map<Culprit, Row> contended = new LinkedHashMap<>();
-    private final Map<Long, Integer> typeOf = new HashMap<>();
+    private final Map<Long, Integer> types = new HashMap<>();
     private final Map<Integer, String> programNames = new HashMap<>();
 
     private static final class Row {
@@ -86,8 +89,12 @@ public final class Top {
                 worst(contended, most).stream()
                         .map(row -> contention(row, names, maps))
                         .toList(),
-                worst(writes, most).stream().map(row -> busy(row, names, maps)).toList(),
-                worst(reads, most).stream().map(row -> busy(row, names, maps)).toList(),
+                busiest(true, most).stream()
+                        .map(object -> busy(object, names, maps))
+                        .toList(),
+                busiest(false, most).stream()
+                        .map(object -> busy(object, names, maps))
+                        .toList(),
                 programs,
                 shards,
                 findings.missing());
@@ -111,7 +118,7 @@ public final class Top {
         if (row.key.length == 0) row.key = spot.key();
         for (int program : spot.programs()) row.programs.add(program);
         // A program may not know the type. The shards come first, and do.
-        if (at.type() != Culprit.NO_TYPE) typeOf.putIfAbsent(at.object(), at.type());
+        if (at.type() != Culprit.NO_TYPE) types.putIfAbsent(at.object(), at.type());
         return row;
     }
 
@@ -170,29 +177,54 @@ public final class Top {
                 .toList();
     }
 
-    private int type(Row row) {
-        return typeOf.getOrDefault(row.where.object(), Culprit.NO_TYPE);
+    /**
+     * Those that change go by their reads too. However many want to write an object, only one in each round trip can, so in an overload
+     * the writes of hundreds are alike.
+     */
+    private List<Long> busiest(boolean areChanging, int most) {
+        Set<Long> changing = new HashSet<>(writes.keySet());
+        for (Row row : contended.values()) if (row.of(Event.CONFLICT) > 0) changing.add(row.where.object());
+        return Stream.concat(reads.keySet().stream(), writes.keySet().stream())
+                .distinct()
+                .filter(object -> changing.contains(object) == areChanging)
+                .sorted(Comparator.comparingDouble(object -> -totalIn(reads, object) - totalIn(writes, object)))
+                .limit(most)
+                .toList();
     }
 
-    private TopReport.Busy busy(Row row, TypeNames names, NamedMaps maps) {
-        long object = row.where.object();
+    private static double totalIn(Map<Long, Row> rows, long object) {
+        Row row = rows.get(object);
+        return row == null ? 0 : row.total;
+    }
+
+    private int typeOf(long object) {
+        return types.getOrDefault(object, Culprit.NO_TYPE);
+    }
+
+    private TopReport.Busy busy(long object, TypeNames names, NamedMaps maps) {
+        NamedMaps.Tree tree = maps.treeOf(object, typeOf(object));
         return new TopReport.Busy(
                 Refs.format(object),
-                names.type(type(row)),
-                maps.treeOf(object, type(row)).name(),
-                round(row.total),
-                programsOf(row));
+                names.type(typeOf(object)),
+                tree.map(),
+                tree.index(),
+                round(totalIn(reads, object)),
+                round(totalIn(writes, object)),
+                programsOf(reads.get(object)),
+                programsOf(writes.get(object)));
     }
 
     private TopReport.Contended contention(Row row, TypeNames names, NamedMaps maps) {
-        Culprit at = new Culprit(row.where.object(), type(row), row.where.part(), row.where.field(), false);
+        Culprit at =
+                new Culprit(row.where.object(), typeOf(row.where.object()), row.where.part(), row.where.field(), false);
         boolean isRoot = at.part() == Culprit.Part.ROOT;
         NamedMaps.Tree tree = maps.treeOf(at.object(), at.type());
         String key = isRoot ? new String(row.key, StandardCharsets.UTF_8) : tree.textOf(row.key);
         return new TopReport.Contended(
                 isRoot ? "" : Refs.format(at.object()),
                 isRoot ? "named root" : names.type(at.type()),
-                tree.name(),
+                tree.map(),
+                tree.index(),
                 names.field(at),
                 key != null
                         ? key
@@ -204,7 +236,8 @@ public final class Top {
                 programsOf(row));
     }
 
-    private List<TopReport.Program> programsOf(Row row) {
+    private List<TopReport.Program> programsOf(@Nullable Row row) {
+        if (row == null) return List.of();
         return row.programs.stream()
                 .map(id -> new TopReport.Program(id, programNames.getOrDefault(id, "")))
                 .toList();

@@ -8,8 +8,8 @@ import java.util.stream.Collectors;
 public record TopReport(
         double seconds,
         List<Contended> contended,
-        List<Busy> written,
-        List<Busy> read,
+        List<Busy> changing,
+        List<Busy> onlyRead,
         List<Attempts> programs,
         List<Load> shards,
         List<MissingShards> missing) {
@@ -19,8 +19,16 @@ public record TopReport(
     /** @param name empty if it has ended */
     public record Program(int id, String name) {}
 
-    /** @param map the named map or index that it is a node of, or empty */
-    public record Busy(String object, String type, String map, double requestsPerSecond, List<Program> programs) {}
+    /** @param map the named map that it is a node of, or whose index it is a node of. Or empty */
+    public record Busy(
+            String object,
+            String type,
+            String map,
+            String index,
+            double readsPerSecond,
+            double writesPerSecond,
+            List<Program> readers,
+            List<Program> writers) {}
 
     /**
      * @param object empty for a named root
@@ -32,6 +40,7 @@ public record TopReport(
             String object,
             String type,
             String map,
+            String index,
             String field,
             String key,
             boolean readWhole,
@@ -52,8 +61,8 @@ public record TopReport(
                 .formatted(rate(requests), Units.count(shards.size(), "shard"), Units.time((long) (1000 * seconds))));
         if (contended.isEmpty()) text.append("\nNo contention was seen.\n");
         else text.append('\n').append(contention());
-        if (!written.isEmpty()) text.append('\n').append(busy("MOST WRITTEN", "WRITES/S", written));
-        if (!read.isEmpty()) text.append('\n').append(busy("MOST READ", "READS/S", read));
+        if (!changing.isEmpty()) text.append('\n').append(changingTable());
+        if (!onlyRead.isEmpty()) text.append('\n').append(onlyReadTable());
         if (!programs.isEmpty()) text.append('\n').append(attempts(most));
         var load = new Table("SHARD", "LEADER", "REQUESTS/S");
         shards.stream()
@@ -70,7 +79,7 @@ public record TopReport(
             String part = each.key.isEmpty() ? each.field : each.object.isEmpty() ? each.key : "key " + each.key;
             table.row(
                     each.object.isEmpty() ? "-" : each.object,
-                    typeOf(each.type, each.map),
+                    typeOf(each.type, each.map, each.index),
                     each.readWhole ? (part + " (read whole)").strip() : part.isEmpty() ? "-" : part,
                     rate(each.conflictsPerSecond),
                     rate(each.lockWaitsPerSecond),
@@ -80,10 +89,26 @@ public record TopReport(
         return table;
     }
 
-    private static Table busy(String title, String unit, List<Busy> objects) {
-        var table = new Table(title, "TYPE", unit, "PROGRAMS");
-        for (Busy each : objects)
-            table.row(each.object, typeOf(each.type, each.map), rate(each.requestsPerSecond), names(each.programs));
+    private Table changingTable() {
+        var table = new Table("BUSIEST", "TYPE", "READS/S", "WRITES/S", "WRITERS");
+        for (Busy each : changing)
+            table.row(
+                    each.object,
+                    typeOf(each.type, each.map, each.index),
+                    rate(each.readsPerSecond),
+                    rate(each.writesPerSecond),
+                    names(each.writers));
+        return table;
+    }
+
+    private Table onlyReadTable() {
+        var table = new Table("ONLY READ", "TYPE", "READS/S", "READERS");
+        for (Busy each : onlyRead)
+            table.row(
+                    each.object,
+                    typeOf(each.type, each.map, each.index),
+                    rate(each.readsPerSecond),
+                    names(each.readers));
         return table;
     }
 
@@ -100,8 +125,9 @@ public record TopReport(
         return table;
     }
 
-    private static String typeOf(String type, String map) {
-        return type.isEmpty() ? "-" : map.isEmpty() ? type : type + " of " + map;
+    private static String typeOf(String type, String map, String index) {
+        if (map.isEmpty()) return type.isEmpty() ? "-" : type;
+        return type + " of '" + map + "'" + (index.isEmpty() ? "" : " by '" + index + "'");
     }
 
     private static String rate(double perSecond) {
@@ -112,6 +138,7 @@ public record TopReport(
 
     /** As {@code planner (3, 4), audit (9)}. */
     private static String names(List<Program> programs) {
+        if (programs.isEmpty()) return "-";
         List<String> names = programs.stream().map(Program::name).distinct().toList();
         return names.stream()
                         .limit(MAX_NAMES)

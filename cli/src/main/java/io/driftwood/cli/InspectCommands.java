@@ -46,7 +46,7 @@ final class InspectCommands {
 
     @Command(
             name = "top",
-            description = "Shows the most contended, written and read objects, from a sample of requests.",
+            description = "Shows the most contended objects and the busiest, from a sample of requests.",
             footer = "It exits with 3 if a shard had to be left out.")
     static final class Busiest extends OfShards {
         @Option(names = "--for", paramLabel = "TIME", description = "How long to sample. Default: 5s.")

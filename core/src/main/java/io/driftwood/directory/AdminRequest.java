@@ -37,7 +37,7 @@ public record AdminRequest(
         String error;
         if (command == null) error = AdminCommand.UNKNOWN;
         else if (command.isOperatorsOnly() && from.role() != Link.Role.OPERATOR)
-            error = AdminCommand.ONLY_AN_OPERATOR + command.word() + ": connect with the operator's credential.";
+            error = "Only an operator may " + command.word() + ": connect with the operator's credential.";
         else if (command != AdminCommand.SALVAGE && text.length() > limit.max())
             error = limit.exceededBy(text.length()) + ".";
         else

@@ -81,9 +81,6 @@ public enum AdminCommand {
     /** The refusal of a word that names no command. */
     public static final String UNKNOWN = "This node does not know that command.";
 
-    /** How a refusal begins, if the command is not for programs. */
-    public static final String ONLY_AN_OPERATOR = "Only an operator may ";
-
     /** How a refusal begins, if a question for a shard was put to another node than its leader. */
     public static final String NOT_THE_LEADER = "This node does not lead shard ";
 

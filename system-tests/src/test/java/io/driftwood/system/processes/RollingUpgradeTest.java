@@ -68,6 +68,7 @@ class RollingUpgradeTest extends ClusterCase {
             restart(nodes, LocalNode.command(), 1);
             commands.succeeds("status", "can still be taken back. Upgrade nodes 2, 3.");
             commands.fails("finish-upgrade", "Upgrade nodes 2, 3.");
+            commands.fails("du", "LARGEST TYPE", "runs an earlier release");
             load.awaitProgress();
             restart(nodes, earlierNode, 1);
             load.awaitProgress();
