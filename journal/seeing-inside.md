@@ -40,7 +40,28 @@ been mostly the index's pages, so what is only read has a list of its own.
 
 An operator asks again until the answer is there, by a number of its own. A held answer, as `why` has, would need a deadline as long as the sample, and a dead node would use all of it.
 
-MEASURED
+## Measured
+
+All of this is from a machine that other work shared, with the data on a tmpfs. **No run on a quiet machine has been made,** and none against the commit before, so the cost of
+naming and counting while nobody looks is known only from the profile. `tools/top-cost` ran the benchmark on three nodes of one core each, with three planners and 90,000 replans a second offered.
+
+| | |
+|---|---|
+| Of the ten busiest orders, `top` found | 10 in 5 s, and 9, 10, 10, 10, 10 and 10 in six samples of 4 s |
+| The sampler's share of the nodes' loops, by async-profiler while `top` ran | 1.9% (46 of 2,361 samples; 1.8, 1.8 and 2.3% by node) |
+| Finding culprits, in the same profile | 0.3% (6 samples) |
+| Requests a second with a sample, over those without, in alternate windows of 2 s | 1.04 over eight pairs, in an overload. 0.95 over six, in a run whose first two pairs were still clearing a backlog, and 1.01 over its last four. Windows differ by 10%, so this can't show 3% |
+
+`du` scanned 12,012,001 objects of nine sizes, on three idle nodes that shared four cores with the command and a probe. It took 3.4 to 3.7 s, start-up included, and its objects and bytes equalled `status`'s exactly.
+
+| Run | Most of a turn spent in slices, in processor time | by the clock | The probe's slowest read |
+|---|---|---|---|
+| None | 1.0 ms | 4.1 ms | 8.2 ms |
+| First, with the scan not yet compiled | 2.4 ms | 5.3 ms | 15.9 ms |
+| Second | 0.6 ms | 1.4 ms | 11.5 ms |
+| Third | 0.6 ms | 1.4 ms | 5.3 ms |
+
+The slices keep to the bound in processor time. The clock and the probe also have the wait for a core in them, and the probe saw 28 ms later on, while other commands started.
 
 ## What it does not do
 
