@@ -7,8 +7,8 @@ import io.driftwood.wire.Refs;
  * Brings many objects into the cache together. Java has no prefetch instruction, but loads that do not depend on one another,
  * in a loop short enough for the processor to run far ahead, come to the same thing.
  *
- * <p>It goes a level at a time. The first has what was {@link #add added}, and each later one what was {@link #follow followed}
- * from the one before. Whatever is not on this shard, or finds no room, is left out. A level is good only until the heap next
+ * <p>It goes a level at a time. Each has what was {@link #add added}, which may be what the fields that were {@link #follow followed}
+ * from the one before have led to. Whatever is not on this shard, or finds no room, is left out. A level is good only until the heap next
  * frees, moves or reshapes an object (H3).
  */
 public final class FetchBatch {
@@ -30,7 +30,6 @@ public final class FetchBatch {
 
     private final long[] nextNotes = new long[LEVEL_OBJECTS];
     private int followed;
-    private int arrived;
 
     private final long[] cells = new long[MAX_CELLS];
     private int cellCount;
@@ -64,13 +63,17 @@ public final class FetchBatch {
         return heap.localBit(ref) & ((Refs.slot(ref) - heap.slotCount()) >>> 31);
     }
 
+    /** Reads the fields that have been followed, and returns how many they are. They can be asked for until the next {@link #follow}. */
+    public int arrive() {
+        int count = followed;
+        if (count > 0) checkLayout();
+        for (int i = 0; i < count; i++) fields[i] = Memory.getLong(fields[i]);
+        followed = 0;
+        return count;
+    }
+
     /** Fetches the next level, and returns how many objects that has. */
     public int fetch() {
-        if (followed > 0) checkLayout();
-        for (int i = 0; i < followed; i++) fields[i] = Memory.getLong(fields[i]);
-        for (int i = 0; i < followed; i++) add(fields[i], nextNotes[i]);
-        arrived = followed;
-        followed = 0;
         if (cellCount > 0) heap.cells().fetchBlanks(cells, cellCount);
         cellCount = 0;
         if (added > 0) heap.cells().locate(objects, added);
@@ -78,11 +81,6 @@ public final class FetchBatch {
         added = 0;
         layoutVersion = heap.layoutVersion();
         return fetched;
-    }
-
-    /** How many references, of any shard, have led to this level. They can be read until the next {@link #follow}. */
-    public int arrivals() {
-        return arrived;
     }
 
     public long arrival(int index) {

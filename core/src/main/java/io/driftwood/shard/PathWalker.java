@@ -1,5 +1,8 @@
 package io.driftwood.shard;
 
+import io.driftwood.shard.commit.BundleWalker;
+import org.jspecify.annotations.Nullable;
+import io.driftwood.wire.Writer;
 import io.driftwood.heap.Heap;
 import io.driftwood.shard.access.LockTable;
 import io.driftwood.shard.access.Mutator;
@@ -21,7 +24,8 @@ import java.util.Set;
  * Runs {@link Op#FOLLOW}: writes out all that a path leads to without leaving the shard and its {@link HomeCopies}.
  *
  * <p>An object is known by a <i>place</i>: the slot of the one that the path begins at, and for any that it finds the
- * complement of its image's offset in the reply, which is quicker to read than the heap.
+ * complement of its image's offset in the reply, which is quicker to read than the heap. Each step also knows the bundle of
+ * copies that the path has come through, if any, and looks there first.
  */
 final class PathWalker {
     private static final int ABSENT = Integer.MIN_VALUE;
@@ -33,9 +37,18 @@ final class PathWalker {
     private final ShardState state;
     private final Heap heap;
     private final Results results;
+    private final BundleWalker bundles;
     private byte[] path = NO_PATH;
     private FrameKind frame = FrameKind.READ;
+    /** Null if the request may not be shown any. */
+    private @Nullable HomeCopies copies;
+
     private int objects;
+    // Edges to other shards, which have led to copies or have not.
+    private int hits;
+    private int misses;
+    /** That of the object to which the latest step led. */
+    private long lastBundle = HomeCopies.NONE;
     private boolean passesOn;
 
     final PassedOn passedOn = new PassedOn();
@@ -44,6 +57,7 @@ final class PathWalker {
         this.state = state;
         this.heap = state.heap;
         this.results = results;
+        this.bundles = new BundleWalker(heap, results);
     }
 
     /** @param in at the path */
@@ -53,10 +67,18 @@ final class PathWalker {
         this.passesOn = passesOn && frame != FrameKind.WRITE;
         objects = 0;
         path = in.array();
+        // X4: followers have no copies, and must give the same reply.
+        HomeCopies usable = frame == FrameKind.WRITE ? null : state.outbox.copies();
+        copies = usable;
+        hits = 0;
+        misses = 0;
         try {
-            followEdges(heap.refAt(slot), slot, first, in.position());
+            long ref = heap.refAt(slot);
+            followEdges(ref, slot, bundleBelow(ref, heap.header(slot)), first, in.position());
         } finally {
+            if (usable != null) usable.counts.add(hits, misses);
             path = NO_PATH;
+            copies = null;
         }
     }
 
@@ -69,28 +91,29 @@ final class PathWalker {
         else walk(Refs.slot(ref), in, frame, false);
     }
 
-    private void followEdges(long object, int from, int first, int end) {
+    private void followEdges(long object, int from, long bundle, int first, int end) {
         for (int edge = first; edge < end; edge = PathLayout.end(path, edge)) {
             int field = PathLayout.field(path, edge);
-            if (field == PathLayout.EACH) followEach(from, edge);
-            else if (PathLayout.times(path, edge) == 1) step(writeRef(from, field), edge);
-            else followChain(object, from, field, edge);
+            if (field == PathLayout.EACH) followEach(from, bundle, edge);
+            else if (PathLayout.times(path, edge) == 1) step(writeRef(from, field), bundle, edge);
+            else followChain(object, from, bundle, field, edge);
         }
     }
 
-    private void followEach(int from, int edge) {
+    private void followEach(int from, long bundle, int edge) {
         int count = Math.min(refCount(from), PathLayout.times(path, edge));
         results.plain().u16(count);
-        for (int field = 0; field < count; field++) step(writeRef(from, field), edge);
+        for (int field = 0; field < count; field++) step(writeRef(from, field), bundle, edge);
     }
 
-    private void followChain(long object, int start, int field, int edge) {
+    private void followChain(long object, int start, long bundle, int field, int edge) {
         Set<Long> links = new HashSet<>();
         links.add(object);
         int link = start;
         for (int left = PathLayout.times(path, edge); left > 0 && link != ABSENT; left--) {
             long next = writeRef(link, field);
-            link = links.add(next) ? step(next, edge) : absent();
+            link = links.add(next) ? step(next, bundle, edge) : absent();
+            bundle = lastBundle;
         }
     }
 
@@ -104,17 +127,67 @@ final class PathWalker {
     }
 
     /** Writes out one object and what the edge's subtree leads to from it. Returns its place. */
-    private int step(long ref, int edge) {
+    private int step(long ref, long outer, int edge) {
         if (isLeftForLater(ref, edge)) return absent();
-        int place = heap.contains(ref) ? show(ref) : showCopy(ref);
+        int below = edge + PathLayout.EDGE_BYTES;
+        int end = PathLayout.end(path, edge);
+        long bundle = outer;
+        int place = showCopy(bundle, ref);
         if (place == ABSENT) {
-            if (passesOn && ref != Refs.NULL && !heap.isLocal(ref) && PathLayout.isImmutable(path, edge))
-                passedOn.add(ref, path, edge + PathLayout.EDGE_BYTES, PathLayout.end(path, edge));
-            return ABSENT;
+            boolean isLookedUp = copies != null && mayBeHead(heap, ref, path, edge);
+            bundle = isLookedUp ? find(ref) : HomeCopies.NONE;
+            int headAt = results.plain().length() + 1;
+            if (bundle != HomeCopies.NONE && showsAll(bundle, ref, edge)) return ~headAt;
+            place = showCopy(bundle, ref);
+            if (place == ABSENT) place = heap.find(ref) ? show(ref) : missing(ref, edge);
+            if (place == ABSENT) return ABSENT;
+            if (!isLookedUp && below < end) bundle = bundleBelow(ref, Bytes.i64(reply(), ~place));
         }
-        if (++objects > MAX_OBJECTS) throw new RequestFailure(Limit.PATH_OBJECTS.reached());
-        followEdges(ref, place, edge + PathLayout.EDGE_BYTES, PathLayout.end(path, edge));
+        count(1);
+        if (below < end) followEdges(ref, place, bundle, below, end);
+        lastBundle = bundle;
         return place;
+    }
+
+    private boolean showsAll(long bundle, long head, int edge) {
+        if (copies == null || !results.wouldFit(BundleWalker.MAX_BYTES + 2 * BARE_EDGES_BYTES)) return false;
+        int shown = bundles.walk(copies, bundle, head, path, edge);
+        count(shown);
+        lastBundle = bundle;
+        return shown > 0;
+    }
+
+    private void count(int shown) {
+        objects += shown;
+        if (objects > MAX_OBJECTS) throw new RequestFailure(Limit.PATH_OBJECTS.reached());
+    }
+
+    /** Whether to look for the end of this edge among the heads of bundles, before the heap is touched. */
+    static boolean mayBeHead(Heap heap, long ref, byte[] path, int edge) {
+        boolean goesOn = PathLayout.end(path, edge) > edge + PathLayout.EDGE_BYTES;
+        return (goesOn && PathLayout.isImmutable(path, edge)) ? ref != Refs.NULL : isRemote(heap, ref);
+    }
+
+    private static boolean isRemote(Heap heap, long ref) {
+        return !heap.isLocal(ref) && ref != Refs.NULL;
+    }
+
+    /** For an object that has been found in the heap. */
+    private long bundleBelow(long ref, long header) {
+        return ObjectLayout.isImmutable(header) ? find(ref) : HomeCopies.NONE;
+    }
+
+    private long find(long head) {
+        return copies == null ? HomeCopies.NONE : copies.find(head);
+    }
+
+    private int missing(long ref, int edge) {
+        if (isRemote(heap, ref)) {
+            misses++;
+            if (passesOn && PathLayout.isImmutable(path, edge))
+                passedOn.add(ref, path, edge + PathLayout.EDGE_BYTES, PathLayout.end(path, edge));
+        }
+        return absent();
     }
 
     /**
@@ -155,14 +228,15 @@ final class PathWalker {
         else results.image(slot);
     }
 
-    /** X15. What the image points to on this shard was exported when it was posted (L1). */
-    private int showCopy(long ref) {
-        HomeCopies copies = state.outbox.copies();
-        if (frame == FrameKind.WRITE || copies == null || ref == Refs.NULL || heap.isLocal(ref)) return absent();
-        int replyAt = results.plain().bool(true).length();
-        if (copies.show(ref, results.plain())) return ~replyAt;
-        results.plain().truncate(replyAt - 1);
-        return absent();
+    /** X15. It writes nothing if the bundle has no such copy. */
+    private int showCopy(long bundle, long ref) {
+        Writer out = results.plain();
+        int imageAt = out.length() + 1;
+        if (bundle == HomeCopies.NONE || copies == null || !copies.show(bundle, ref, out)) return ABSENT;
+        // L2: only what the posts among them point to has been exported.
+        results.imageWritten(imageAt);
+        hits += 1 - heap.localBit(ref);
+        return ~imageAt;
     }
 
     private int absent() {

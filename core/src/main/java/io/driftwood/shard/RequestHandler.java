@@ -168,7 +168,7 @@ final class RequestHandler {
                 context.loop(),
                 readAccount,
                 state.prefetcher,
-                new CopyBatch(copies, shard),
+                new CopyBatch(copies),
                 readTimes,
                 this::due);
         this.turns = new TurnCaller(

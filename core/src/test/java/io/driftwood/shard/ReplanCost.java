@@ -78,6 +78,11 @@ final class ReplanCost implements Loop {
     private final byte[] shards = new byte[ORDERS * PARTS];
 
     private final long[] refs = new long[ORDERS * PARTS];
+    // For each order, its shipment now and before its latest turn.
+    private final long[] plans = new long[ORDERS];
+    private final long[] planRead = new long[ORDERS];
+    private final long[] wonInTurn = new long[ORDERS];
+
     private final Reader in = new Reader();
     private final ArrayDeque<Runnable> due = new ArrayDeque<>();
     private final CRC32C allSent = new CRC32C();
@@ -112,14 +117,22 @@ final class ReplanCost implements Loop {
         cost.load();
         System.out.println("ns for each replan: " + Arrays.toString(Work.values()));
         cost.print("load", ORDERS);
-        for (int round = 0; round < 3; round++) {
-            long before = cost.replans;
-            for (int i = 0; i < 2; i++) cost.runCycle(batch);
-            cost.print("2 cycles", cost.replans - before);
-        }
+        cost.runTwoCycles(batch);
+        cost.measure(batch);
         // A run is deterministic, so two builds that behave alike print the same.
         System.out.println("all that was sent: " + cost.allSent.getValue() + ", digests: "
                 + cost.nodes.stream().map(node -> node.follower.digest()).toList());
+    }
+
+    /** A method of its own, so that a profile can leave out the warming up. */
+    private void measure(int batch) {
+        runTwoCycles(batch);
+    }
+
+    private void runTwoCycles(int batch) {
+        long before = replans;
+        for (int i = 0; i < 2; i++) runCycle(batch);
+        print("2 cycles", replans - before);
     }
 
     private void print(String what, long count) {
@@ -223,7 +236,7 @@ final class ReplanCost implements Loop {
 
     private void endRead(Node node, int part, int lengthAt) {
         for (int below = part + 1; below <= part + BELOW[part]; below++)
-            PathLayout.writeEdge(node.reads, FIELD_IN_PARENT[below], 1, BELOW[below]);
+            PathLayout.writeEdge(node.reads, FIELD_IN_PARENT[below], 1 | PathLayout.IMMUTABLE, BELOW[below]);
         node.reads.endLength(lengthAt);
         node.partsAsked.add(part);
         readRequests++;
@@ -248,6 +261,12 @@ final class ReplanCost implements Loop {
 
     /** One commit, at the order's shard. */
     private void write(int at) {
+        int order = at / PARTS;
+        long turn = nodes.getFirst().turns;
+        // Those that read an order in one turn all saw the same plan, so only the first wins.
+        boolean wins = wonInTurn[order] != turn;
+        if (wins) planRead[order] = plans[order];
+        wonInTurn[order] = turn;
         for (int part = 1; part < PARTS; part++) {
             int near = shards[at + PARENT[part]];
             boolean isRemote = random.nextInt(10) < 3;
@@ -257,7 +276,8 @@ final class ReplanCost implements Loop {
         Writer out = node(shards[at]).writes;
         int lengthAt = out.beginLength();
         CommitWriter.commit(out, false);
-        CommitWriter.expectLong(out, refs[at], 0, 0);
+        CommitWriter.expectRef(out, refs[at], 0, planRead[order]);
+        if (wins) plans[order] = refs[at + 1];
         CommitWriter.setRef(out, refs[at], 0, refs[at + 1]);
         CommitWriter.beginPuts(out);
         long[] ascending = Arrays.copyOfRange(refs, at + 1, at + PARTS);

@@ -137,6 +137,11 @@ public final class Results {
     public void image(int slot) {
         int at = out.length();
         heap.copyImage(slot, out);
+        imageWritten(at);
+    }
+
+    /** An image has been written from here on, as if it were {@link #plain}. */
+    public void imageWritten(int at) {
         if (clientRoots == null) return;
         byte[] image = out.array();
         int count = ObjectLayout.refs(Bytes.i64(image, at));

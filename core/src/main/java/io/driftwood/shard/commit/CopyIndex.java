@@ -4,8 +4,8 @@ import io.driftwood.heap.NativeBlock;
 import java.util.Arrays;
 
 /**
- * Where each of the {@link HomeCopies} is. A reference has a bucket of eight entries, which forgets its oldest, so nothing is ever
- * removed, and no choice of references makes it slow (M4).
+ * Where each bundle of the {@link HomeCopies} is. A reference has a bucket of eight entries, which forgets the one that will leave the
+ * ring first, so no choice of references makes it slow (M4).
  *
  * <p>It grows a part at a time, by linear hashing. A part is split by cloning it: the entries that belong to the other half are
  * never asked for, and go as they grow old.
@@ -28,8 +28,6 @@ final class CopyIndex {
     /** By the hash. A part that has yet to be split is in many places. */
     private final NativeBlock[] entries = new NativeBlock[MAX_PARTS];
 
-    /** For each bucket, how many entries it has been given. */
-    private final byte[][] added = new byte[MAX_PARTS][];
 
     private int parts;
 
@@ -38,6 +36,7 @@ final class CopyIndex {
 
     private final long[] waitingPositions = new long[MAX_WAITING];
     private int waiting;
+    private long ringEnd;
 
     /** Only so that the compiler cannot drop loads that are made to fill the cache. */
     long fetched;
@@ -52,31 +51,31 @@ final class CopyIndex {
     }
 
     int partBytes() {
-        return (LINE_BYTES + 1) * buckets;
+        return LINE_BYTES * buckets;
     }
 
     void grow() {
         if (parts == 0) {
             Arrays.fill(entries, new NativeBlock(LINE_BYTES * buckets, false));
-            Arrays.fill(added, new byte[buckets]);
         } else {
             NativeBlock newEntries = entries[parts].copy(parts >= FEW_PARTS);
-            byte[] newAdded = added[parts].clone();
-            for (int part = parts; part < MAX_PARTS; part += 2 * Integer.highestOneBit(parts)) {
+            for (int part = parts; part < MAX_PARTS; part += 2 * Integer.highestOneBit(parts))
                 entries[part] = newEntries;
-                added[part] = newAdded;
-            }
         }
         parts++;
     }
 
-    void add(long ref, long position) {
+    /** @param end that of the ring, which is not before the position */
+    void add(long ref, long position, long end) {
+        ringEnd = end;
         waitingRefs[waiting] = ref;
         waitingPositions[waiting] = position;
         if (++waiting == MAX_WAITING) enterWaiting();
     }
 
-    private void enterWaiting() {
+    /** Until this is called, the latest entries can't be found. */
+    void enterWaiting() {
+        if (waiting == 0) return;
         fetch(waitingRefs, waiting);
         for (int i = 0; i < waiting; i++) enter(waitingRefs[i], waitingPositions[i]);
         waiting = 0;
@@ -84,10 +83,34 @@ final class CopyIndex {
 
     private void enter(long ref, long position) {
         long hash = hash(ref);
-        int bucket = bucket(hash);
-        int way = added[part(hash)][bucket]++ & (WAYS - 1);
-        entries[part(hash)].putLong(
-                LINE_BYTES * bucket + Long.BYTES * way, fingerprint(hash) | (position & POSITION_MASK));
+        NativeBlock part = entries[part(hash)];
+        int first = LINE_BYTES * bucket(hash);
+        int oldest = first;
+        long mostAge = 0;
+        for (int at = first; at < first + LINE_BYTES; at += Long.BYTES) {
+            long entry = part.getLong(at);
+            long age = (ringEnd - entry) & POSITION_MASK;
+            if (entry == 0 || age > mostAge) oldest = at;
+            if (entry == 0) break;
+            mostAge = Math.max(age, mostAge);
+        }
+        part.putLong(oldest, entry(hash, position));
+    }
+
+    void remove(long ref, long position) {
+        long hash = hash(ref);
+        NativeBlock part = entries[part(hash)];
+        int first = LINE_BYTES * bucket(hash);
+        long entry = entry(hash, position);
+        for (int at = first; at < first + LINE_BYTES; at += Long.BYTES) {
+            if (part.getLong(at) != entry) continue;
+            part.putLong(at, 0);
+            return;
+        }
+    }
+
+    private static long entry(long hash, long position) {
+        return fingerprint(hash) | (position & POSITION_MASK);
     }
 
     /** Brings the buckets of these into the cache. The loads don't depend on one another, so their misses overlap. */
@@ -101,26 +124,20 @@ final class CopyIndex {
     }
 
     /**
-     * The latest position that has the same fingerprint, or one that is below 0 or long gone.
+     * A position that has the same fingerprint, which may be long gone, or -1.
      *
      * @param end that of the ring
      */
     long find(long ref, long end) {
-        if (waiting > 0) enterWaiting();
         long hash = hash(ref);
         NativeBlock part = entries[part(hash)];
         int first = LINE_BYTES * bucket(hash);
         long fingerprint = fingerprint(hash);
-        long leastAge = POSITION_MASK;
-        for (int way = 0; way < WAYS; way++) {
-            // Which way matches is a toss-up, so nothing branches on it. Any other is made older than all.
-            long entry = part.getLong(first + Long.BYTES * way);
-            long age = (((entry ^ fingerprint) >>> POSITION_BITS) << (POSITION_BITS - 1))
-                    | ((end - entry) & POSITION_MASK);
-            long less = age - leastAge;
-            leastAge += less & (less >> 63);
+        for (int at = first; at < first + LINE_BYTES; at += Long.BYTES) {
+            long entry = part.getLong(at);
+            if ((entry & ~POSITION_MASK) == fingerprint) return end - ((end - entry) & POSITION_MASK);
         }
-        return end - leastAge;
+        return -1;
     }
 
     void close() {

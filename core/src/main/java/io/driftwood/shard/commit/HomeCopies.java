@@ -1,5 +1,6 @@
 package io.driftwood.shard.commit;
 
+import io.driftwood.wire.Bytes;
 import io.driftwood.heap.NativeBlock;
 import io.driftwood.platform.MemoryBudget.Account;
 import io.driftwood.platform.MemoryBudget.Priority;
@@ -9,20 +10,32 @@ import io.driftwood.wire.Writer;
 import java.util.Arrays;
 
 /**
- * X15: a leader's copies of the immutable objects that it has posted to other shards. A read that follows an edge to one is answered
- * here, and so takes one request. See journal/home-copies.md.
+ * X15: a leader's copies of the immutable objects that its commits have made. A read that follows an edge to one is answered here, and
+ * so takes one request, though the object may be on another shard. See journal/home-copies.md and journal/bundles.md.
  *
  * <p>A copy is no root, and nothing removes it when its object is freed. It is only shown at the end of an edge from an object that
  * has just been read, so its object is live, and no reference is ever given out twice (H1).
  *
- * <p>They lie off the Java heap in a ring, which drops its oldest segment when it may not grow. The node's leaders share the room evenly (M1).
+ * <p>They are kept in <em>bundles</em>, each of which is some puts of one commit, side by side. The index finds a bundle by one of
+ * those, its <em>head</em>, and a read looks for the others only in the bundle that it has come through. {@link Bundler} says what
+ * goes together.
+ *
+ * <p>Bundles lie off the Java heap in a ring, which drops its oldest segment when it may not grow. The node's leaders share the room
+ * evenly (M1).
  */
 public final class HomeCopies {
-    /** A copy is {@code ref:i64 | positionInItsQueue: 54 | size: 10 | image}. */
-    private static final int HEAD_BYTES = 2 * Long.BYTES;
+    /** In place of a bundle, which is known by its position in the ring. */
+    public static final long NONE = -1;
 
-    private static final int SIZE_BITS = 10;
+    // A bundle is head:i64 | count: 16 | room: 16 |, then | placeInItsQueue: 52 | end: 12 | for each put, and then the puts.
+    private static final int SIZES = Long.BYTES;
+    private static final int TABLE = 2 * Long.BYTES;
+    private static final int END_BITS = 12;
+    static final int MAX_END = (1 << END_BITS) - 1;
+    /** They are searched one by one. */
+    static final int MAX_PUTS = 16;
 
+    private static final int LINE_BYTES = 64;
     /** Of the index, whose parts are as large as a segment. */
     private static final int SEGMENTS_PER_PART = 8;
 
@@ -36,22 +49,20 @@ public final class HomeCopies {
     /** A ring of no more stays in the cache. */
     private static final int FEW_SEGMENTS = 32;
 
-    /** So the index has an entry for each copy, however small they are. */
-    private static final int MIN_COPY_BYTES = 64;
+    /** So the index has an entry for each bundle, however small they are. */
+    private static final int MIN_BUNDLE_BYTES = 64;
 
     /** A crowded bucket forgets its oldest. While the ring is small, that one may not have been delivered yet. */
     private static final int FIRST_PARTS = 2;
 
-    /** So much of a copy is fetched ahead. */
-    private static final int FETCHED_BYTES = 80;
 
     private final Account account;
-    private final Counts counts;
+    public final Counts counts;
     private final int segmentBits;
     private final NativeBlock[] segments = new NativeBlock[MAX_SEGMENTS];
     private final CopyIndex index;
 
-    /** Positions, which count all the bytes that the ring has ever had: of its oldest segment, the next copy, and the newest segment's end. */
+    /** Positions, which count all the bytes that the ring has ever had: of its oldest segment, the next bundle, and the newest segment's end. */
     private long start;
 
     private long end;
@@ -69,9 +80,9 @@ public final class HomeCopies {
         private long hits;
         private long misses;
 
-        private void add(boolean isHit) {
-            if (isHit) hits++;
-            else misses++;
+        public void add(int hitCount, int missCount) {
+            hits += hitCount;
+            misses += missCount;
         }
 
         public long hits() {
@@ -107,16 +118,56 @@ public final class HomeCopies {
         return (int) ((limit - start) >>> segmentBits);
     }
 
-    void add(long blank, long queuePosition, byte[] image, int at, int size) {
-        int bytes = Math.max(MIN_COPY_BYTES, HEAD_BYTES + size);
-        if (end + bytes > limit && !beginSegment()) return;
-        NativeBlock segment = segments[segmentOf(end)];
-        int to = offsetOf(end);
-        segment.putLong(to, blank);
-        segment.putLong(to + Long.BYTES, (queuePosition << SIZE_BITS) | size);
-        segment.copyIn(to + HEAD_BYTES, image, at, size);
-        index.add(blank, end);
-        end += bytes;
+    private static int bytesOf(int count, int putBytes) {
+        return TABLE + Long.BYTES * count + putBytes;
+    }
+
+    /** Whether so many puts, of so many bytes in all, can be one bundle. */
+    boolean canBundle(int count, int putBytes) {
+        return count <= MAX_PUTS && bytesOf(count, putBytes) <= Math.min(MAX_END, segmentBytes());
+    }
+
+    /** Whether they could take this bundle's place. */
+    boolean fitIn(long bundle, int count, int putBytes) {
+        return bytesOf(count, putBytes) <= roomOf(segments[segmentOf(bundle)], offsetOf(bundle));
+    }
+
+    private static int roomOf(NativeBlock segment, int at) {
+        return (char) segment.getLong(at + SIZES);
+    }
+
+    private static int countOf(NativeBlock segment, int at) {
+        return (int) segment.getLong(at + SIZES) >>> Character.SIZE;
+    }
+
+    /** Keeps some puts, from the first that is named, as a new bundle. */
+    void add(long head, PutList puts, int first, int count) {
+        int room = Math.max(MIN_BUNDLE_BYTES, bytesOf(count, puts.start(first + count) - puts.start(first)));
+        if (end + room > limit && !beginSegment()) return;
+        write(end, room, head, puts, first, count);
+        end += room;
+    }
+
+    /** Keeps all the puts in place of a bundle that they {@link #fitIn}. */
+    void replace(long bundle, long head, PutList puts) {
+        NativeBlock segment = segments[segmentOf(bundle)];
+        index.remove(segment.getLong(offsetOf(bundle)), bundle);
+        write(bundle, roomOf(segment, offsetOf(bundle)), head, puts, 0, puts.count());
+    }
+
+    private void write(long bundle, int room, long head, PutList puts, int first, int count) {
+        NativeBlock segment = segments[segmentOf(bundle)];
+        int at = offsetOf(bundle);
+        int putsAt = bytesOf(count, 0);
+        int from = puts.start(first);
+        segment.putLong(at, head);
+        segment.putLong(at + SIZES, (count << Character.SIZE) | room);
+        for (int i = 0; i < count; i++) {
+            int putEnd = putsAt + puts.start(first + i + 1) - from;
+            segment.putLong(at + TABLE + Long.BYTES * i, (puts.place(first + i) << END_BITS) | putEnd);
+        }
+        segment.copyIn(at + putsAt, puts.request(), from, puts.start(first + count) - from);
+        index.add(head, bundle, end);
     }
 
     /** False if the node has no room even for one. */
@@ -171,53 +222,101 @@ public final class HomeCopies {
         clearedAt = end;
     }
 
-    /**
-     * Appends the object's image, and says whether it has a copy. Members differ in what they find, so no logged request may depend
-     * on it.
-     */
-    public boolean show(long ref, Writer out) {
-        boolean isShown = end > 0 && showAt(index.find(ref, end), ref, out);
-        counts.add(isShown);
-        return isShown;
+    public boolean isEmpty() {
+        return end == clearedAt;
     }
 
-    /** Says where the copies of these would be, and brings those places into the cache. False if there are none at all. */
-    boolean locate(long[] refs, long[] positions, int count) {
-        if (end == 0) return false;
-        index.fetch(refs, count);
-        for (int i = 0; i < count; i++) positions[i] = index.find(refs[i], end);
+    /** The bundle that has this head, or {@link #NONE}. Members differ in what they find, so no logged request may depend on it. */
+    public long find(long head) {
+        index.enterWaiting();
+        return findIfIndexed(head);
+    }
+
+    /** The same, but it may miss those that were added since the last read. */
+    long findIfIndexed(long head) {
+        return isEmpty() ? NONE : checked(index.find(head, end), head);
+    }
+
+    private long checked(long position, long head) {
+        boolean isThere = position >= Math.max(start, clearedAt)
+                && segments[segmentOf(position)].getLong(offsetOf(position)) == head;
+        return isThere ? position : NONE;
+    }
+
+    /** As {@link #find} for each of the heads, and brings the bundles into the cache. It must not be {@link #isEmpty}. */
+    void fetch(long[] heads, long[] bundles, int count) {
+        index.enterWaiting();
+        index.fetch(heads, count);
+        for (int i = 0; i < count; i++) bundles[i] = index.find(heads[i], end);
         long sum = 0;
         for (int i = 0; i < count; i++) {
-            long position = Math.max(start, positions[i]);
-            NativeBlock segment = segments[segmentOf(position)];
-            int at = offsetOf(position);
-            sum += segment.getLong(at) + segment.getLong(Math.min(at + FETCHED_BYTES, segmentBytes()) - Long.BYTES);
+            long position = Math.max(start, bundles[i]);
+            sum += segments[segmentOf(position)].getLong(offsetOf(position));
+        }
+        for (int i = 0; i < count; i++) {
+            long bundle = checked(bundles[i], heads[i]);
+            bundles[i] = bundle;
+            if (bundle == NONE) continue;
+            NativeBlock segment = segments[segmentOf(bundle)];
+            int at = offsetOf(bundle);
+            for (int line = at + roomOf(segment, at) - Long.BYTES; line > at; line -= LINE_BYTES)
+                sum += segment.getLong(line);
         }
         fetched = sum;
-        return true;
     }
 
-    boolean isAt(long position, long ref) {
-        return position >= Math.max(start, clearedAt)
-                && segments[segmentOf(position)].getLong(offsetOf(position)) == ref;
+    boolean hasOnlyItsHead(long bundle) {
+        return countOf(segments[segmentOf(bundle)], offsetOf(bundle)) == 1;
     }
 
-    long refAt(long position, int field) {
-        NativeBlock segment = segments[segmentOf(position)];
-        int image = offsetOf(position) + HEAD_BYTES;
+    /** A field of a bundle that {@link #hasOnlyItsHead}, or null. */
+    long refOfHead(long bundle, int field) {
+        NativeBlock segment = segments[segmentOf(bundle)];
+        int image = offsetOf(bundle) + bytesOf(1, Long.BYTES);
         boolean hasField = field >= 0 && field < ObjectLayout.refs(segment.getLong(image));
         return hasField ? segment.getLong(image + ObjectLayout.refOffset(field)) : Refs.NULL;
     }
 
-    private boolean showAt(long position, long ref, Writer out) {
-        if (!isAt(position, ref)) return false;
-        NativeBlock segment = segments[segmentOf(position)];
-        int at = offsetOf(position);
-        long placeAndSize = segment.getLong(at + Long.BYTES);
-        int destination = Refs.shard(ref);
-        if (destination < shownFrom.length && placeAndSize >>> SIZE_BITS < shownFrom[destination]) return false;
-        segment.copyOut(at + HEAD_BYTES, (int) placeAndSize & ((1 << SIZE_BITS) - 1), out);
-        return true;
+    /** If the bundle has a copy of the object, appends true and the image. It must have been found since the shard last applied. */
+    public boolean show(long bundle, long ref, Writer out) {
+        NativeBlock segment = segments[segmentOf(bundle)];
+        int at = offsetOf(bundle);
+        int count = countOf(segment, at);
+        for (int i = 0, put = bytesOf(count, 0); i < count; i++) {
+            long placeAndEnd = segment.getLong(at + TABLE + Long.BYTES * i);
+            int putEnd = (int) placeAndEnd & MAX_END;
+            if (segment.getLong(at + put) == ref) {
+                if (mayBeFalse(Refs.shard(ref), placeAndEnd >>> END_BITS)) return false;
+                segment.copyOut(at + put + Long.BYTES, putEnd - put - Long.BYTES, out.bool(true));
+                return true;
+            }
+            put = putEnd;
+        }
+        return false;
+    }
+
+    /**
+     * Copies a bundle out, and says what each of its puts is of and where that begins, with the last one's end after those. Returns how many
+     * they are, or 0 if any may be false.
+     */
+    int copyOut(long bundle, Writer out, long[] refs, int[] starts) {
+        NativeBlock segment = segments[segmentOf(bundle)];
+        int at = offsetOf(bundle);
+        int count = countOf(segment, at);
+        segment.copyOut(at, roomOf(segment, at), out.truncate(0));
+        byte[] bytes = out.array();
+        starts[0] = bytesOf(count, 0);
+        for (int i = 0; i < count; i++) {
+            long placeAndEnd = Bytes.i64(bytes, TABLE + Long.BYTES * i);
+            refs[i] = Bytes.i64(bytes, starts[i]);
+            starts[i + 1] = (int) placeAndEnd & MAX_END;
+            if (mayBeFalse(Refs.shard(refs[i]), placeAndEnd >>> END_BITS)) return 0;
+        }
+        return count;
+    }
+
+    private boolean mayBeFalse(int destination, long place) {
+        return destination < shownFrom.length && place < shownFrom[destination];
     }
 
     public void close() {
