@@ -98,7 +98,11 @@ public final class CycleState {
 
     /** G16: whether the barrier passes over the edges that this object loses. No leader may scan it then (G8). */
     public boolean isSpared(int slot) {
-        return hasProtocol11 && finished.get(slot);
+        return (spared(slot >>> 6) & (1L << slot)) != 0;
+    }
+
+    public long spared(int word) {
+        return hasProtocol11 ? finished.word(word) : 0;
     }
 
     public void countArrival() {

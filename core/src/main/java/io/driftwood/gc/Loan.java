@@ -1,10 +1,15 @@
 package io.driftwood.gc;
 
+import io.driftwood.heap.HeapGate;
+import io.driftwood.heap.ScanBatch;
 import io.driftwood.platform.Loop;
 import java.util.function.BooleanSupplier;
 
-/** G15: a {@link Wavefront} on the loop's second thread, which follows its edges, takes its shades and picks its next batch. */
+/** G15: a {@link Wavefront} on the loop's second thread, which copies and follows its edges, takes its shades and picks its next batch. */
 final class Loan implements BooleanSupplier, Runnable {
+    /** It waits so many steps in a row for the heap, which is some hundreds of microseconds if the thread has nothing else to do. */
+    private static final int MAX_WAITS = 8192;
+
     /** What the wavefront took before it was lent. */
     final long residentBytes;
 
@@ -13,6 +18,11 @@ final class Loan implements BooleanSupplier, Runnable {
     private final int stepWork;
     private final int batchObjects;
     private final boolean isInWide;
+    private final HeapGate gate;
+    /** How many more objects and edges it may copy. */
+    private int workLeft;
+
+    private int waits;
 
     /** The other thread's time. */
     long spentNs;
@@ -20,7 +30,9 @@ final class Loan implements BooleanSupplier, Runnable {
     /** Only the loop uses this. */
     private boolean isBack;
 
-    Loan(Wavefront front, Loop loop, int stepWork, int batchObjects, boolean isInWide) {
+    Loan(Wavefront front, HeapGate gate, Loop loop, int stepWork, int batchObjects, int work, boolean isInWide) {
+        this.gate = gate;
+        this.workLeft = work;
         this.residentBytes = front.sizeBytes();
         this.front = front;
         this.loop = loop;
@@ -37,6 +49,11 @@ final class Loan implements BooleanSupplier, Runnable {
         return isBack;
     }
 
+    /** Whether it has given up waiting for the heap. Only once it is back. */
+    boolean wasShutOut() {
+        return waits == MAX_WAITS;
+    }
+
     @Override
     public boolean getAsBoolean() {
         long startNs = loop.nanoTime();
@@ -46,14 +63,29 @@ final class Loan implements BooleanSupplier, Runnable {
     }
 
     private boolean step() {
+        // Copying comes first, so that there is something else to do while the loop changes the heap.
+        boolean copies = workLeft > 0 && front.copied < front.narrow && !wasShutOut();
+        if (copies && copy()) return true;
         if (front.edgeCount > 0) {
             front.follow(stepWork, null);
             return true;
         }
         if (front.takeShades(stepWork) > 0) return true;
+        if (copies) {
+            waits++;
+            return true;
+        }
         front.endFollowing(isInWide);
         if (front.followed == front.picked) front.pick(batchObjects);
         return false;
+    }
+
+    private boolean copy() {
+        int work = gate.seemsOpen() ? front.copy(Math.min(Tracer.FETCH, stepWork)) : ScanBatch.SHUT_OUT;
+        if (work == ScanBatch.SHUT_OUT) return false;
+        workLeft -= work;
+        waits = 0;
+        return true;
     }
 
     /** It only takes note, so a loan that outlasts its term or cycle comes back to nobody. */

@@ -1,6 +1,7 @@
 package io.driftwood.gc;
 
 import io.driftwood.heap.Bitmap;
+import io.driftwood.heap.ScanBatch;
 import io.driftwood.wire.Refs;
 import java.util.Arrays;
 import java.util.function.LongPredicate;
@@ -8,14 +9,14 @@ import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The half of a trace that needs no heap: the colours, the grey objects that are being scanned, and their edges. It follows
- * the edges and picks the next objects. G15: it shares nothing with the loop, so all of it can be lent to another thread.
+ * A trace's colours, the grey objects that are being scanned, and their edges. It copies the edges, follows them, and picks the next
+ * objects. G15: it shares nothing with the loop but what it reads through the heap's gate, so all of it can be lent to another thread.
  *
  * <p>It has no mark stack. An object is grey while it is marked and not scanned, and a cursor goes round the slots and takes the
  * grey ones in batches, like the finger of HotSpot's concurrent collectors. Objects lie in the order of their slots, so memory
  * is read mostly in order, where a stack would miss the cache and the TLB for nearly every object.
  */
-final class Wavefront {
+final class Wavefront implements ScanBatch.Destination {
     /** So many edges are sifted at a time, and stay in the cache meanwhile. */
     static final int MAX_STEP = 1024;
 
@@ -41,24 +42,30 @@ final class Wavefront {
     int picked;
     int copied;
     int followed;
+    /** Those from here on that have not been copied were too wide for that, and are left to the tracer. */
+    int narrow;
 
-    /** As the edges are followed, those that leave the shard and pass the sieve gather at the start. */
     long[] edges = {};
 
     int edgeCount;
-    int remoteCount;
     private int followedEdges;
+    /** The edges that have been followed, have left the shard, and have passed the sieve. */
+    long[] leaving = {};
+
+    int remoteCount;
 
     /** Slots that are to be shaded. */
     IntArrayList shades = new IntArrayList();
 
     private final int shard;
+    private final ScanBatch scans;
     private final long[] locals = new long[MAX_STEP];
     private final long[] remotes = new long[MAX_STEP];
     private Tracer.Sieve sieve = Tracer.Sieve.KEEPS_NONE;
 
-    Wavefront(int shard) {
+    Wavefront(int shard, ScanBatch scans) {
         this.shard = shard;
+        this.scans = scans;
     }
 
     void begin(int heapWords, Tracer.Sieve remoteSieve) {
@@ -68,7 +75,7 @@ final class Wavefront {
         words = heapWords;
         sieve = remoteSieve;
         cursor = 0;
-        picked = copied = followed = 0;
+        picked = narrow = copied = followed = 0;
         edgeCount = remoteCount = followedEdges = 0;
         shades.clear();
     }
@@ -118,12 +125,50 @@ final class Wavefront {
             scanned.setAll(word, grey & ~left);
             if (left == 0) greyWords.remove(word);
         }
-        picked = count;
+        picked = narrow = count;
         copied = followed = 0;
     }
 
-    void makeRoomForEdges(int more) {
+    @Override
+    public int end() {
+        return edgeCount;
+    }
+
+    @Override
+    public long[] roomFor(int more) {
         if (edges.length < edgeCount + more) edges = Arrays.copyOf(edges, (edgeCount + more) * 3 / 2);
+        return edges;
+    }
+
+    /**
+     * Copies the edges of the next few narrow objects, and returns how many objects and edges that was. If the heap was changing, it
+     * has done nothing, and returns {@link ScanBatch#SHUT_OUT}.
+     */
+    int copy(int most) {
+        int first = copied;
+        int count = Math.min(most, narrow - first);
+        int refs = scans.copyRefs(batch, first, count, this);
+        if (refs == ScanBatch.SHUT_OUT) return refs;
+        edgeCount += refs;
+        copied += count;
+        for (int i = scans.hasLeftAnyOut() ? count - 1 : -1; i >= 0; i--) {
+            if (!scans.isLeftOut(i)) continue;
+            swap(first + i, --copied);
+            swap(copied, --narrow);
+        }
+        return count + refs;
+    }
+
+    private void swap(int one, int other) {
+        int slot = batch[one];
+        batch[one] = batch[other];
+        batch[other] = slot;
+    }
+
+    /** Takes the next object that was too wide, once all the others have been copied. */
+    int takeWide() {
+        narrow++;
+        return batch[copied++];
     }
 
     /**
@@ -143,7 +188,8 @@ final class Wavefront {
             localCount += 1 - Integer.signum(Refs.shard(ref) ^ shard);
         }
         int kept = sieve.sift(remotes, count - localCount);
-        System.arraycopy(remotes, 0, edges, remoteCount, kept);
+        if (leaving.length < remoteCount + kept) leaving = Arrays.copyOf(leaving, 2 * remoteCount + kept);
+        System.arraycopy(remotes, 0, leaving, remoteCount, kept);
         remoteCount += kept;
         int whites = 0;
         for (int i = 0; i < localCount; i++) {
@@ -175,6 +221,7 @@ final class Wavefront {
     /** Lets go of the room that a rare, large loan took. Nothing may be grey. */
     void trim() {
         if (edges.length > MAX_IDLE_LENGTH) edges = new long[0];
+        if (leaving.length > MAX_IDLE_LENGTH) leaving = new long[0];
         if (shades.capacity() > MAX_IDLE_LENGTH) shades = new IntArrayList();
     }
 
@@ -183,6 +230,6 @@ final class Wavefront {
                 + scanned.sizeBytes()
                 + greyWords.sizeBytes()
                 + (long) Integer.BYTES * (batch.length + shades.capacity())
-                + (long) Long.BYTES * edges.length;
+                + (long) Long.BYTES * (edges.length + leaving.length);
     }
 }

@@ -63,7 +63,7 @@ final class Cells {
         return cell(words.get(Words.GEOMETRY, slot >>> 6), slot);
     }
 
-    private static long cell(long geometry, int slot) {
+    static long cell(long geometry, int slot) {
         return (geometry >>> STRIDE_BITS) + (long) stride(geometry) * (slot & 63);
     }
 
@@ -213,16 +213,6 @@ final class Cells {
         findImages(each, count);
     }
 
-    /** The same, but it fetches no more than so many bytes of each, which are within {@link Pages#SLACK_BYTES}. */
-    void locateStarts(long[] each, int count, int bytes) {
-        findCells(each, count);
-        int sum = 0;
-        for (int i = 0; i < count; i++)
-            sum += Memory.getInt(each[i] >>> Byte.SIZE) + Memory.getInt((each[i] >>> Byte.SIZE) + bytes);
-        fetched += sum;
-        findImages(each, count);
-    }
-
     private void findImages(long[] each, int count) {
         boolean areAllDirect = true;
         for (int i = 0; i < count; i++) {
@@ -297,6 +287,10 @@ final class Cells {
     }
 
     private long imageIn(long cell) {
+        return imageIn(cell, pages);
+    }
+
+    static long imageIn(long cell, Pages pages) {
         long start = Memory.getLong(cell);
         return isDirect(start) ? cell + Tags.BYTES : pages.address(start >>> PLACE_SHIFT);
     }

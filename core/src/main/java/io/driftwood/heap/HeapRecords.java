@@ -36,6 +36,7 @@ final class HeapRecords {
     private static final int CELLS = 3 * Refs.MAX_SLOTS;
     private static final int ORIGIN = 4 * Refs.MAX_SLOTS;
 
+    private final HeapGate gate;
     private final Words words;
     private final SlotAllocator slots;
     private final Bitmap live;
@@ -44,7 +45,15 @@ final class HeapRecords {
     private final Bitmap frozen;
     private final MigrantIds origins;
 
-    HeapRecords(Words words, SlotAllocator slots, Cells cells, HeapTally tally, Bitmap frozen, MigrantIds origins) {
+    HeapRecords(
+            HeapGate gate,
+            Words words,
+            SlotAllocator slots,
+            Cells cells,
+            HeapTally tally,
+            Bitmap frozen,
+            MigrantIds origins) {
+        this.gate = gate;
         this.origins = origins;
         this.words = words;
         this.slots = slots;
@@ -184,6 +193,7 @@ final class HeapRecords {
     }
 
     void restoreTag(int word, int tag) {
+        gate.close();
         if (word >= words.count() || slots.tag(word) != 0) throw new MalformedException("bad word " + word);
         slots.restoreTag(word, tag);
     }
@@ -196,6 +206,7 @@ final class HeapRecords {
 
     /** @param leasedRoom the size of its cell, if that has a class */
     void restoreObject(int slot, int generation, int leasedRoom, byte[] image, int at, int size) {
+        gate.close();
         int word = slot >>> 6;
         if (slot >= slots.end() || live.get(slot) || generation < 0 || generation > Tags.generation(slots.tag(word)))
             throw new MalformedException("bad slot " + slot);

@@ -35,6 +35,7 @@ final class Pages {
         FreedBlocks.free(Memory.allocate(PAGE_BYTES), PAGE_BYTES);
     }
 
+    private final HeapGate gate;
     private @Nullable Page[] pages = new Page[8];
 
     /** Each page's {@code address << 14 | cellBytes}, side by side so that finding an object is one load. */
@@ -51,7 +52,8 @@ final class Pages {
     /** Compaction has yet to consider the pages below this. */
     private int unconsidered;
 
-    Pages() {
+    Pages(HeapGate gate) {
+        this.gate = gate;
         geometry[0] = BLANK_ADDRESS << 14;
     }
 
@@ -127,7 +129,7 @@ final class Pages {
         pages[page.number] = null;
         spareNumbers.addInt(page.number);
         residentBytes -= page.sizeBytes();
-        page.free(FreedBlocks::free);
+        gate.free(() -> page.free(FreedBlocks::free));
     }
 
     private void list(Page page) {
@@ -175,8 +177,8 @@ final class Pages {
         pages = new Page[0];
         Arrays.fill(withRoom, null);
         residentBytes = 0;
-        FreedBlocks.freeAll(freer -> {
+        gate.free(() -> FreedBlocks.freeAll(freer -> {
             for (Page page : all) if (page != null) page.free(freer);
-        });
+        }));
     }
 }

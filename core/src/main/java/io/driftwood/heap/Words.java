@@ -101,8 +101,9 @@ final class Words {
         return (long) count * RECORD_BYTES;
     }
 
-    void close() {
-        FreedBlocks.freeAll(chunks, CHUNK_BYTES);
+    void close(HeapGate gate) {
+        long[] all = chunks;
+        gate.free(() -> FreedBlocks.freeAll(all, CHUNK_BYTES));
         chunks = new long[0];
         origins = chunks;
         count = 0;

@@ -1,14 +1,12 @@
 package io.driftwood.shard;
 
-import io.driftwood.shard.commit.BundleWalker;
-import org.jspecify.annotations.Nullable;
-import io.driftwood.wire.Writer;
 import io.driftwood.heap.Heap;
 import io.driftwood.shard.access.LockTable;
 import io.driftwood.shard.access.Mutator;
 import io.driftwood.shard.access.RequestFailure;
 import io.driftwood.shard.access.Results;
 import io.driftwood.shard.access.Shapes;
+import io.driftwood.shard.commit.BundleWalker;
 import io.driftwood.shard.commit.HomeCopies;
 import io.driftwood.wire.Bytes;
 import io.driftwood.wire.Limit;
@@ -17,8 +15,10 @@ import io.driftwood.wire.Op;
 import io.driftwood.wire.PathLayout;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
+import io.driftwood.wire.Writer;
 import java.util.HashSet;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs {@link Op#FOLLOW}: writes out all that a path leads to without leaving the shard and its {@link HomeCopies}.
@@ -49,6 +49,7 @@ final class PathWalker {
     private int misses;
     /** That of the object to which the latest step led. */
     private long lastBundle = HomeCopies.NONE;
+
     private boolean passesOn;
 
     final PassedOn passedOn = new PassedOn();

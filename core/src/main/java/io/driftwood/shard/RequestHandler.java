@@ -164,13 +164,7 @@ final class RequestHandler {
         this.collector = collector;
         this.readAccount = context.budget().open(Use.READS);
         this.reads = new Reads(
-                group,
-                context.loop(),
-                readAccount,
-                state.prefetcher,
-                new CopyBatch(copies),
-                readTimes,
-                this::due);
+                group, context.loop(), readAccount, state.prefetcher, new CopyBatch(copies), readTimes, this::due);
         this.turns = new TurnCaller(
                 state, log, (id, claim) -> wake(id, WakeMessage.forClaim(claim).token()));
         this.readCredit = new CreditPool(beganNs);

@@ -119,23 +119,6 @@ class HeapTest {
     }
 
     @Test
-    void aBatchDoesNotReadWhereAnObjectUsedToBe() {
-        int slot = Refs.slot(heap.create());
-        byte[] image =
-                new Writer().i64(ObjectLayout.header(0, 1, 1, 0)).i64(5).i64(6).toArray();
-        heap.replace(slot, image, 0, image.length);
-        ScanBatch batch = new ScanBatch(heap, 2);
-        batch.fetch(new int[] {slot}, 0, 1);
-        long[] refs = new long[4];
-        batch.copyRefs(0, refs, 0);
-        assertEquals(1, batch.refCount(0));
-        assertEquals(5, refs[0]);
-        assertThrows(HeapAccessException.class, () -> batch.copyRefs(1, refs, 0));
-        heap.free(slot);
-        assertThrows(HeapAccessException.class, () -> batch.copyRefs(0, refs, 0));
-    }
-
-    @Test
     void anySequenceOfChangesIsTakenBack() {
         SplittableRandom random = new SplittableRandom(1);
         int slot = Refs.slot(add(3, 7));

@@ -268,8 +268,8 @@ public final class LocalCollector implements Tracer.Policy {
     }
 
     @Override
-    public boolean skips(int slot) {
-        return false;
+    public long skipped(int word) {
+        return 0;
     }
 
     @Override

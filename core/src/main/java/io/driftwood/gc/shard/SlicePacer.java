@@ -33,7 +33,9 @@ final class SlicePacer {
     /** Work that allocation has brought, and that has not become credit yet. */
     private long owed;
 
+    /** Below zero while a loan has yet to be paid for. */
     private long credit;
+
     private long allocated;
     private long startNs;
     private long endNs;
@@ -75,13 +77,19 @@ final class SlicePacer {
         return Math.max(MIN_LOAN_OBJECTS, Math.clamp(credit / 2, sliceWork / 8, sliceWork / 2));
     }
 
+    /** G15. A loan's work is paid for as if the loop had done it, or a short turn would begin one whatever had been allocated. */
+    boolean isInDebt() {
+        return credit < 0;
+    }
+
     private long othersNs() {
         return wasTracing ? startNs - endNs : 0;
     }
 
     /** @param isTracing whether there is more that could be done at once */
-    void end(int work, boolean isTracing, long nowNs) {
-        credit = isTracing ? Math.max(0, credit - work) : 0;
+    void end(int work, int lentWork, boolean isTracing, long nowNs) {
+        long left = isInDebt() ? Math.min(0, credit + work) : Math.max(0, credit - work);
+        credit = isTracing ? left - lentWork : 0;
         if (!isTracing) owed = 0;
         wasTracing = isTracing;
         endNs = nowNs;

@@ -28,7 +28,6 @@ final class CopyIndex {
     /** By the hash. A part that has yet to be split is in many places. */
     private final NativeBlock[] entries = new NativeBlock[MAX_PARTS];
 
-
     private int parts;
 
     /** Entries go in many at a time. A lone store that misses the cache holds up all the stores behind it. */

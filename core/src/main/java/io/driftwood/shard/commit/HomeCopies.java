@@ -1,9 +1,9 @@
 package io.driftwood.shard.commit;
 
-import io.driftwood.wire.Bytes;
 import io.driftwood.heap.NativeBlock;
 import io.driftwood.platform.MemoryBudget.Account;
 import io.driftwood.platform.MemoryBudget.Priority;
+import io.driftwood.wire.Bytes;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
@@ -27,7 +27,8 @@ public final class HomeCopies {
     /** In place of a bundle, which is known by its position in the ring. */
     public static final long NONE = -1;
 
-    // A bundle is head:i64 | count: 16 | room: 16 |, then | placeInItsQueue: 52 | end: 12 | for each put, and then the puts.
+    // A bundle is head:i64 | count: 16 | room: 16 |, then | placeInItsQueue: 52 | end: 12 | for each put, and then the
+    // puts.
     private static final int SIZES = Long.BYTES;
     private static final int TABLE = 2 * Long.BYTES;
     private static final int END_BITS = 12;
@@ -54,7 +55,6 @@ public final class HomeCopies {
 
     /** A crowded bucket forgets its oldest. While the ring is small, that one may not have been delivered yet. */
     private static final int FIRST_PARTS = 2;
-
 
     private final Account account;
     public final Counts counts;

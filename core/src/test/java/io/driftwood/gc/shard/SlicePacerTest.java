@@ -1,6 +1,7 @@
 package io.driftwood.gc.shard;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.gc.CollectorSettings;
@@ -34,6 +35,17 @@ class SlicePacerTest {
         assertTrue(pacer.backlog() > 500_000);
     }
 
+    @Test
+    void aLoanIsPaidForByAllocationOrByTurnsThatHaveNothingElseToDo() {
+        pacer.end(pacer.begin(0, 0), 25_600, true, 0);
+        int turns = 0;
+        for (; pacer.isInDebt(); turns++) pacer.end(pacer.begin(0, 0), 0, true, 0);
+        assertEquals(100, turns);
+        pacer.end(pacer.begin(0, 0), 25_600, true, 0);
+        pacer.begin(25_600, 2000 * US);
+        assertFalse(pacer.isInDebt());
+    }
+
     /** One second of an endless trace, in which references are leased every 10 ms. */
     private IntSummaryStatistics run(long turnNs, int allocationsPerMs, int nsPerWork) {
         var slices = new IntSummaryStatistics();
@@ -41,7 +53,7 @@ class SlicePacerTest {
             for (; leaseNs <= nowNs; leaseNs += 10_000 * US) allocated += 10L * allocationsPerMs;
             int work = (int) Math.min(pacer.begin(allocated, nowNs), pacer.lengthNs(1000 * US) / nsPerWork);
             nowNs += (long) work * nsPerWork;
-            pacer.end(work, true, nowNs);
+            pacer.end(work, 0, true, nowNs);
             slices.accept(work);
         }
         return slices;
