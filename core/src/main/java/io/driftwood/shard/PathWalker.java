@@ -234,8 +234,7 @@ final class PathWalker {
         Writer out = results.plain();
         int imageAt = out.length() + 1;
         if (bundle == HomeCopies.NONE || copies == null || !copies.show(bundle, ref, out)) return ABSENT;
-        // L2: only what the posts among them point to has been exported.
-        results.imageWritten(imageAt);
+        if (!copies.isExported(bundle)) results.imageWritten(imageAt);
         hits += 1 - heap.localBit(ref);
         return ~imageAt;
     }

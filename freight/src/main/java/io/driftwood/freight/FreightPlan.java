@@ -62,9 +62,8 @@ public record FreightPlan(
                 same(hold, heap.await(holdRead)));
     }
 
-    private <T> CompletableFuture<Snapshot<T>> original(TypedScope scope, Snapshot<T> part) {
-        boolean isBesideOrder = part.handle().ref().homeShard() == order.shard();
-        return isBesideOrder ? CompletableFuture.completedFuture(part) : scope.readAsync(part.handle(), Fetch.alone());
+    private static <T> CompletableFuture<Snapshot<T>> original(TypedScope scope, Snapshot<T> part) {
+        return scope.readAsync(part.handle(), Fetch.alone());
     }
 
     private <T> Snapshot<T> same(Snapshot<T> shown, Snapshot<T> original) {

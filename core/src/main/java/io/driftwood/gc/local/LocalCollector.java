@@ -14,7 +14,9 @@ import io.driftwood.heap.Bitmap;
 import io.driftwood.heap.Heap;
 import io.driftwood.platform.Alarm;
 import io.driftwood.platform.MemoryBudget.Account;
+import io.driftwood.wire.Bytes;
 import io.driftwood.wire.LongQueue;
+import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.RefWord;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.SessionId;
@@ -143,6 +145,16 @@ public final class LocalCollector implements Tracer.Policy {
     /** To check the generation would be a cache miss. A stale reference only leaves a newer object to the global mark. */
     public void export(long ref) {
         if (heap.isLocal(ref)) unexported.clear(Refs.slot(ref));
+    }
+
+    /** The same for all that a valid image points to. */
+    public void exportRefsOf(byte[] image, int at) {
+        for (int field = ObjectLayout.refs(Bytes.i64(image, at)) - 1; field >= 0; field--) {
+            long ref = Bytes.i64(image, at + ObjectLayout.refOffset(field));
+            // Which shard it is on is a toss-up, so nothing branches on that alone.
+            int isLocal = heap.localBit(ref);
+            if ((unexported.bit(Refs.slot(ref) & -isLocal) & isLocal) != 0) unexported.clear(Refs.slot(ref));
+        }
     }
 
     public void onAllocate(int word, long bits) {

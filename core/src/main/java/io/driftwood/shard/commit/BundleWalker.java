@@ -28,6 +28,7 @@ public final class BundleWalker {
     private final int[] ends = new int[MAX_SHOWN];
 
     private int count;
+    private boolean isExported;
     private int remotes;
 
     public BundleWalker(Heap heap, Results results) {
@@ -43,6 +44,7 @@ public final class BundleWalker {
      */
     public int walk(HomeCopies copies, long found, long head, byte[] path, int edge) {
         count = copies.copyOut(found, bundle, refs, starts);
+        isExported = copies.isExported(found);
         remotes = 0;
         Writer out = results.plain();
         int start = out.length();
@@ -95,8 +97,7 @@ public final class BundleWalker {
         Bytes.putI64(reply, at, refs[put]);
         reply[at + Long.BYTES] = 1;
         System.arraycopy(bytes, image, reply, at + Long.BYTES + 1, size);
-        // L2: only what the posts among them point to has been exported.
-        results.imageWritten(at + Long.BYTES + 1);
+        if (!isExported) results.imageWritten(at + Long.BYTES + 1);
         remotes += 1 - heap.localBit(refs[put]);
         return image;
     }

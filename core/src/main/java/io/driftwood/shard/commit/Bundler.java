@@ -1,5 +1,6 @@
 package io.driftwood.shard.commit;
 
+import io.driftwood.gc.shard.ShardCollector;
 import io.driftwood.heap.Heap;
 import io.driftwood.shard.access.Effects;
 import io.driftwood.wire.Bytes;
@@ -17,12 +18,14 @@ import io.driftwood.wire.Refs;
  */
 final class Bundler {
     private final Heap heap;
+    private final ShardCollector collector;
     // The put that the commit stores, and the effect that does.
     private int head;
     private int headEffect;
 
-    Bundler(Heap heap) {
+    Bundler(Heap heap, ShardCollector collector) {
         this.heap = heap;
+        this.collector = collector;
     }
 
     /** The puts have been applied, and the effects have not. */
@@ -33,11 +36,21 @@ final class Bundler {
             if (hasPosts) keepEachPost(puts, copies);
             return;
         }
+        if (hasPosts) exportRefsOfLocal(puts);
         long former = heap.getRef(Refs.slot(effects.target(headEffect)), effects.field(headEffect));
         long old = pointsTo(puts, head, former) ? HomeCopies.NONE : copies.findIfIndexed(former);
         if (old != HomeCopies.NONE && copies.fitIn(old, puts.count(), puts.bytes()))
-            copies.replace(old, puts.blank(head), puts);
+            copies.replace(old, puts.blank(head), puts, hasPosts);
         else if (hasPosts) copies.add(puts.blank(head), puts, 0, puts.count());
+    }
+
+    /**
+     * L1, once, spares every read L2. What the posts point to has been exported already, and whatever is bound up with a post would have
+     * had to wait for a global cycle anyway.
+     */
+    private void exportRefsOfLocal(PutList puts) {
+        for (int put = 0; put < puts.count(); put++)
+            if (heap.isLocal(puts.blank(put))) collector.exportRefsOf(puts.request(), puts.imageAt(put));
     }
 
     private void keepEachPost(PutList puts, HomeCopies copies) {

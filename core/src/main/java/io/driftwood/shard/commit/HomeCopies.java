@@ -27,10 +27,12 @@ public final class HomeCopies {
     /** In place of a bundle, which is known by its position in the ring. */
     public static final long NONE = -1;
 
-    // A bundle is head:i64 | count: 16 | room: 16 |, then | placeInItsQueue: 52 | end: 12 | for each put, and then the
+    // A bundle is head:i64 | isExported: 1 | count: 16 | room: 16 |, then | placeInItsQueue: 52 | end: 12 | for each
+    // put, and then the
     // puts.
     private static final int SIZES = Long.BYTES;
     private static final int TABLE = 2 * Long.BYTES;
+    private static final long EXPORTED = 1L << Integer.SIZE;
     private static final int END_BITS = 12;
     static final int MAX_END = (1 << END_BITS) - 1;
     /** They are searched one by one. */
@@ -140,28 +142,28 @@ public final class HomeCopies {
         return (int) segment.getLong(at + SIZES) >>> Character.SIZE;
     }
 
-    /** Keeps some puts, from the first that is named, as a new bundle. */
+    /** Keeps some puts, from the first that is named, as a new bundle. All that they point to has been exported. */
     void add(long head, PutList puts, int first, int count) {
         int room = Math.max(MIN_BUNDLE_BYTES, bytesOf(count, puts.start(first + count) - puts.start(first)));
         if (end + room > limit && !beginSegment()) return;
-        write(end, room, head, puts, first, count);
+        write(end, EXPORTED | room, head, puts, first, count);
         end += room;
     }
 
     /** Keeps all the puts in place of a bundle that they {@link #fitIn}. */
-    void replace(long bundle, long head, PutList puts) {
+    void replace(long bundle, long head, PutList puts, boolean isExported) {
         NativeBlock segment = segments[segmentOf(bundle)];
         index.remove(segment.getLong(offsetOf(bundle)), bundle);
-        write(bundle, roomOf(segment, offsetOf(bundle)), head, puts, 0, puts.count());
+        write(bundle, (isExported ? EXPORTED : 0) | roomOf(segment, offsetOf(bundle)), head, puts, 0, puts.count());
     }
 
-    private void write(long bundle, int room, long head, PutList puts, int first, int count) {
+    private void write(long bundle, long flagAndRoom, long head, PutList puts, int first, int count) {
         NativeBlock segment = segments[segmentOf(bundle)];
         int at = offsetOf(bundle);
         int putsAt = bytesOf(count, 0);
         int from = puts.start(first);
         segment.putLong(at, head);
-        segment.putLong(at + SIZES, (count << Character.SIZE) | room);
+        segment.putLong(at + SIZES, ((long) count << Character.SIZE) | flagAndRoom);
         for (int i = 0; i < count; i++) {
             int putEnd = putsAt + puts.start(first + i + 1) - from;
             segment.putLong(at + TABLE + Long.BYTES * i, (puts.place(first + i) << END_BITS) | putEnd);
@@ -263,6 +265,11 @@ public final class HomeCopies {
                 sum += segment.getLong(line);
         }
         fetched = sum;
+    }
+
+    /** L1: whether all that its copies point to has been exported. If not, whoever is shown one must be given roots (L2). */
+    public boolean isExported(long bundle) {
+        return (segments[segmentOf(bundle)].getLong(offsetOf(bundle) + SIZES) & EXPORTED) != 0;
     }
 
     boolean hasOnlyItsHead(long bundle) {

@@ -35,6 +35,10 @@ final class ImmutablePlanWorkload {
     private static final ReadPath WHOLE =
             ReadPath.edge(LINK, ReadPath.each(ReadPath.edge(LINK))).immutable();
 
+    /** All its edges are plain, so a home can answer it from one bundle of copies (X15). */
+    private static final ReadPath FIRST_LEGS =
+            ReadPath.edge(LINK, ReadPath.edge(0, ReadPath.edge(LINK))).immutable();
+
     private final World world;
     private final RootedFixtures fixtures;
 
@@ -50,12 +54,16 @@ final class ImmutablePlanWorkload {
                 scope -> scope.async().allocate(program.somewhere(), Draft.of(0, PLACES_ON_SHELF, 0, 0)));
         if (shelf == null) return;
         int place = program.random.nextInt(PLACES_ON_SHELF);
-        switch (program.random.nextInt(5)) {
+        switch (program.random.nextInt(6)) {
             case 0, 1 -> publish(program, shelf, place);
             case 2 ->
                 program.start(new WorkloadCall<@Nullable View>(
                                 WorkloadCall.PATH_READ, scope -> scope.async().follow(shelf, place, WHOLE), shelf)
                         .whenDone(head -> inspect(program, head)));
+            case 5 ->
+                program.start(new WorkloadCall<@Nullable View>(
+                                WorkloadCall.PATH_READ, scope -> scope.async().follow(shelf, place, FIRST_LEGS), shelf)
+                        .whenDone(head -> inspectFirstLegs(program, head)));
             case 3 ->
                 program.start(new WorkloadCall<@Nullable Ref>(
                                 "get a plan", scope -> scope.async().getRef(shelf, place), shelf)
@@ -133,6 +141,18 @@ final class ImmutablePlanWorkload {
         if (program.random.chance(20))
             program.start(new WorkloadCall<>("migrate a leg", scope -> program.migrate(scope, leg), leg));
         else readOn(program, leg);
+    }
+
+    private void inspectFirstLegs(SimulatedProgram program, @Nullable View head) {
+        if (head == null) return;
+        head.forEach(view -> program.received(view.ref()));
+        View list = head.follow(LINK);
+        View first = list == null ? null : list.follow(0);
+        require(first != null && isLeg(first, head, 0), head);
+        if (first == null) return;
+        View next = first.follow(LINK);
+        if (head.getLong(LEGS) > 1) require(next != null && isLeg(next, head, 1), head);
+        readOn(program, first.ref());
     }
 
     private void readOn(SimulatedProgram program, Ref leg) {
