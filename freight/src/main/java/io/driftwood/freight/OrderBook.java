@@ -151,7 +151,7 @@ public final class OrderBook implements AutoCloseable {
 
     /**
      * The same for an audit. The order's shard may answer with its copies of the parts, which would hide one that had been freed or
-     * had migrated. So each of those is then read by its own handle.
+     * had migrated. So each part is then read by its own handle.
      */
     public FreightPlan readOriginals(TypedScope scope, long number) {
         FreightPlan plan = read(scope, number);
