@@ -23,6 +23,12 @@ final class StoredImages {
                 + (blob == 0 ? 0 : Memory.getInt(address + ObjectLayout.endOffset(header, blob - 1)));
     }
 
+    /** An object keeps a cell that is larger than it needs, as it may have been leased, until it outgrows it or shrinks. */
+    static int roomFor(int size, long oldImage, int oldRoom) {
+        int needed = Pages.cellBytes(size);
+        return needed < oldRoom && needed >= size(oldImage) ? oldRoom : needed;
+    }
+
     static void copy(long address, Writer out) {
         int size = size(address);
         int at = out.reserve(size);

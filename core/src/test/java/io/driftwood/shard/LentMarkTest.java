@@ -136,6 +136,21 @@ class LentMarkTest {
     }
 
     @Test
+    void anEdgeThatIsCutBeforeALoanScansItsHolderIsWaitedFor() {
+        boolean isOver = false;
+        for (int steps = 0; !isOver; steps++) {
+            try (Scene scene = new Scene()) {
+                scene.markStray();
+                for (int i = 0; i < steps; i++) scene.step();
+                isOver = scene.rig.poll().passive();
+                long[] objects = scene.rig.follower.objects();
+                for (long head : scene.heads) scene.rig.setRef(objects[Refs.slot(head) - 2], 0, Refs.NULL);
+                scene.finishCycle();
+            }
+        }
+    }
+
+    @Test
     void aNewLeaderMissesNothingThatWasLent() {
         atEveryMoment(scene -> {
             scene.markStray();

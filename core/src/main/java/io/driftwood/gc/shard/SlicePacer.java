@@ -27,6 +27,8 @@ final class SlicePacer {
     private static final int MAX_SLICES_IN_ONE = 6;
 
     private static final int MIN_LOAN_OBJECTS = 16;
+    /** Loans may be behind by allocations of this part of the heap. */
+    private static final int TOLERATED_PART = 32;
 
     private final int sliceWork;
 
@@ -70,10 +72,11 @@ final class SlicePacer {
 
     /**
      * G15: how many objects a loan should have, or 0 for no loan. Credit gathers while one is away, so the longer that takes,
-     * the larger the next. If even the largest can't keep up, the loop does the rest itself.
+     * the larger the next. If even the largest can't keep up, the loop does the rest itself. That makes every request
+     * slower, so the second thread may first fall some way behind, as it often does for a moment.
      */
-    int loanObjects() {
-        if (credit == MAX_CREDIT) return 0;
+    int loanObjects(int heapObjects) {
+        if (credit == MAX_CREDIT && backlog() >= heapObjects / TOLERATED_PART) return 0;
         return Math.max(MIN_LOAN_OBJECTS, Math.clamp(credit / 2, sliceWork / 8, sliceWork / 2));
     }
 
