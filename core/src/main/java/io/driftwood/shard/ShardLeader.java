@@ -125,7 +125,8 @@ final class ShardLeader {
         this.founding = new FoundingSteps(state, log, context);
         this.census = new MigrantCensus(state, log, context);
         this.hold = new HoldKeeper(state, log, routes);
-        this.rootChanges = new RootChangeLogger(state.roots.protection.history, startClockMs, LOG::info);
+        this.rootChanges = new RootChangeLogger(
+                state.roots.protection.history, startClockMs, state.mutator.isReadOnly() ? LOG::debug : LOG::info);
         this.interpreter = interpreter;
         this.inspections = new Inspections(state.heap, state.mutator, loop, context.turn(), interpreter::sampleWith);
         interpreter.countIn(times.contention());
