@@ -57,12 +57,6 @@ class Backups(Nemesis):
         if not span: raise Stuck("backup failed on a cluster that was whole again: see commands.log")
         return span
 
-    def _disturb(self, node):
-        do, undo = self.dice.choice([(lambda: self.rig.kill(node), lambda: self.rig.start(node)), (node.pause, node.resume), (lambda: self._cut([node]), self._mend)])
-        do()
-        self._hold(0.5, 2)
-        undo()
-
     def _back_up(self):
         start = now()
         return [start, now()] if manual.back_up_online(self.rig) else None

@@ -1,5 +1,5 @@
 """The steps that docs/operating/ gives an operator, each in one place. When the manual changes, change them here."""
-import json, os, re, shutil, subprocess, time
+import datetime, glob, json, os, re, shutil, subprocess, time
 import power
 
 GRACE = 20
@@ -83,6 +83,23 @@ def passes_as_a_backup(rig):
 
 def export(rig):
     return subprocess.run([f"{rig.release}/driftwood", "export", "--from", f"{rig.home}/data-backup"], check=True, stdout=subprocess.PIPE, text=True).stdout.splitlines()
+
+
+def serve_views(rig, box):
+    secured = [f"--credentials={rig.credentials}/operator", f"--node-credentials={rig.credentials}/node"] if rig.credentials else ["--insecure"]
+    box.process = rig.spawn(box.enter + [f"{rig.release}/driftwood", "views", "serve", f"--seeds={rig.present_name()}@{rig.seeds}", f"--listen={box.address}", f"--data={box.data}",
+                                         "--every=10s", "--gap=3s", "--keep=25s", "--hold=40s", "--cache=2m", *secured], f"{rig.home}/views.log")
+
+
+def views_in(box):
+    """Each view's directory by its instant, the oldest first."""
+    epoch = datetime.datetime(1970, 1, 1)
+    return {(epoch + datetime.timedelta(milliseconds=int(path.rsplit("-")[-1]))).isoformat(timespec="milliseconds") + "Z": path for path in sorted(glob.glob(f"{box.data}/view-*"))}
+
+
+def on_a_view(rig, box, command, instant):
+    """Whether it has succeeded."""
+    return rig.command("views", command, instant, f"--views={rig.present_name()}@{box.address}").returncode == 0
 
 
 def restore_by_a_plan(rig):

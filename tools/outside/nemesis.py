@@ -89,6 +89,12 @@ class Nemesis:
         for box in self.nodes + self.programs:
             box.drop()
 
+    def _disturb(self, node):
+        do, undo = self.dice.choice([(lambda: self.rig.kill(node), lambda: self.rig.start(node)), (node.pause, node.resume), (lambda: self._cut([node]), self._mend)])
+        do()
+        self._hold(0.5, 2)
+        undo()
+
     def _restart(self, nodes):
         for node in self.dice.sample(nodes, len(nodes)):
             self.rig.start(node)
