@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -56,6 +57,9 @@ public class ViewsBench {
     /** What is left of the bench for the comparison and the restore, and for a view that has just been begun. */
     static final long RESTORE_NS = 20_000_000_000L;
 
+    /** Where the server writes a view until it is whole. */
+    static Path copy;
+
     public static void main(String[] arguments) throws Exception {
         String[] cores = arguments[0].split("-");
         int first = Integer.parseInt(cores[0]);
@@ -65,6 +69,7 @@ public class ViewsBench {
                 node -> IntStream.range(0, each).mapToObj(i -> "" + (first + (node - 1) * each + i)).collect(Collectors.joining(",")),
                 true);
         LocalViewServer server = new LocalViewServer(home);
+        copy = server.data().resolve("next-view");
         Runtime.getRuntime().addShutdownHook(new Thread(server::kill));
         Process bench = null;
         try (LocalCluster cluster = LocalCluster.start(plan)) {
@@ -122,8 +127,14 @@ public class ViewsBench {
 
     static HeapView take(HeapViews views) {
         long beganNs = System.nanoTime();
-        HeapView view = Retry.get(views::take);
-        System.out.printf("A view of %,d bytes was ready in %.1f s.%n", views.status().views().getLast().bytes(), secondsSince(beganNs));
+        CompletableFuture<HeapView> taken = CompletableFuture.supplyAsync(() -> Retry.get(views::take), Thread::startVirtualThread);
+        while (!taken.isDone() && !Files.exists(copy.resolve("shard-1"))) LockSupport.parkNanos(20_000_000);
+        double checkpointS = secondsSince(beganNs);
+        while (!taken.isDone() && Files.exists(copy)) LockSupport.parkNanos(20_000_000);
+        double copyS = secondsSince(beganNs);
+        HeapView view = taken.join();
+        System.out.printf("A view of %,d bytes was ready in %.1f s. Its copy went from %.1f to %.1f s.%n",
+                views.status().views().getLast().bytes(), secondsSince(beganNs), checkpointS, copyS);
         return view;
     }
 

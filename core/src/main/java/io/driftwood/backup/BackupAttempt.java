@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** One pass through the steps that this package describes. */
 final class BackupAttempt {
     private static final long MAX_TOKEN = 1_000_000_000_000_000_000L;
-    /** Between two reads of a shard. It keeps a node under 64 MB a second for each. */
+    /** From one read of a shard to the next, the round trip included. It keeps a node under 64 MB a second for each. */
     private static final long READ_GAP_NS = 2_000_000;
 
     private static final long POLL_NS = 20_000_000;
@@ -194,7 +194,7 @@ final class BackupAttempt {
         part.wasReadLately = true;
         long askedNs = loop.nanoTime();
         var _ = ask(part.source, new BackupStep(part.shard, Kind.READ, token, part.index, part.term, part.chunks))
-                .thenAccept(answer -> take(part, answer, loop.nanoTime() - askedNs))
+                .thenAccept(answer -> take(part, answer, askedNs))
                 .whenComplete((_, failure) -> {
                     if (failure == null || isOver) return;
                     failedCopies.merge(part.source, 1, Integer::sum);
@@ -202,8 +202,9 @@ final class BackupAttempt {
                 });
     }
 
-    private void take(Part part, Reader answer, long tookNs) {
+    private void take(Part part, Reader answer, long askedNs) {
         if (isOver) return;
+        long tookNs = loop.nanoTime() - askedNs;
         boolean hasBegun = answer.bool();
         boolean isLast = answer.bool();
         int chunks = answer.i32();
@@ -217,7 +218,7 @@ final class BackupAttempt {
         window.answered(tookNs, chunks > 0);
         if (isLast) part.copied.complete(true);
         else
-            loop.schedule(part.chunks > 0 ? READ_GAP_NS : POLL_NS, () -> {
+            loop.schedule(part.chunks > 0 ? Math.max(0, askedNs + READ_GAP_NS - loop.nanoTime()) : POLL_NS, () -> {
                 var _ = copy(part);
             });
     }

@@ -17,6 +17,7 @@ import io.driftwood.wire.VersionRange;
 import io.driftwood.wire.Writer;
 import java.io.BufferedInputStream;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,6 +25,11 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -38,6 +44,7 @@ public record BackupFiles(Path directory) {
     private static final String SHARD = "shard-";
     private static final String TITLE = "A backup in Driftwood's format ";
     private static final int MAX_CHUNK_BYTES = 16 << 20;
+    private static final int INDEXING_THREADS = 4;
 
     public record Contents(Instant finished, Manifest manifest) {}
 
@@ -78,6 +85,11 @@ public record BackupFiles(Path directory) {
     public void append(int shard, byte[] bytes) throws IOException {
         Path file = directory.resolve(SHARD + shard);
         Files.write(Files.exists(file) ? file : Files.createFile(file, OwnerOnly.FILE), bytes, APPEND);
+    }
+
+    /** What has been appended to it so far. */
+    public void sync(int shard) throws IOException {
+        DurableFiles.sync(directory.resolve(SHARD + shard));
     }
 
     public void finish(Manifest manifest) throws IOException {
@@ -152,15 +164,27 @@ public record BackupFiles(Path directory) {
      * @param opened is given each file that the caller must close, even if this throws
      */
     public List<IndexedFile> index(Manifest manifest, Consumer<OpenShardFile> opened) throws IOException {
-        List<IndexedFile> all = new ArrayList<>();
+        List<Callable<IndexedFile>> passes = new ArrayList<>();
         for (ShardFile file : manifest.shards()) {
-            try (Chunks chunks = open(file)) {
-                var paged = new OpenShardFile(pathOf(file));
-                opened.accept(paged);
-                all.add(new IndexedFile(chunks, paged));
-            }
+            var paged = new OpenShardFile(pathOf(file));
+            opened.accept(paged);
+            passes.add(() -> {
+                try (Chunks chunks = open(file)) {
+                    return new IndexedFile(chunks, paged);
+                }
+            });
         }
-        return all;
+        try (ExecutorService threads = Executors.newFixedThreadPool(INDEXING_THREADS)) {
+            List<IndexedFile> all = new ArrayList<>();
+            for (Future<IndexedFile> pass : threads.invokeAll(passes)) all.add(pass.get());
+            return all;
+        } catch (ExecutionException e) {
+            if (e.getCause() instanceof RuntimeException unchecked) throw unchecked;
+            throw new IOException(e.getCause());
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException();
+        }
     }
 
     static IllegalArgumentException damaged(Path path) {

@@ -15,7 +15,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -39,6 +41,9 @@ final class ViewFiles implements ViewStore, AutoCloseable {
     private static final String ENDED = "ended-view";
     private static final String KEPT = "kept";
 
+    /** One sync at the end would add seconds to the wait for a view, and stall whoever shares the disk. */
+    private static final int SYNC_EVERY_BYTES = 4 << 20;
+
     private final Path directory;
     private final ViewServer.Source source;
     private final Executor loop;
@@ -48,6 +53,7 @@ final class ViewFiles implements ViewStore, AutoCloseable {
     private final ExecutorService taker = thread("driftwood-view-taker");
     private final ExecutorService loader = thread("driftwood-view-loader");
     private final ExecutorService cleaner = thread("driftwood-view-cleaner");
+    private final ExecutorService syncer = thread("driftwood-view-syncer");
 
     ViewFiles(Path directory, ViewServer.Source source, Executor loop) throws IOException {
         this.directory = directory;
@@ -108,6 +114,7 @@ final class ViewFiles implements ViewStore, AutoCloseable {
                 var copy = new Copy(new BackupFiles(next), room, beforeCut);
                 copy.files.create();
                 Manifest manifest = source.backUp(copy);
+                await(copy.synced);
                 copy.files.finish(manifest);
                 long instantMs = Math.max(copy.cutMs, afterMs + 1);
                 DurableFiles.move(next, directoryOf(directory, instantMs));
@@ -124,6 +131,8 @@ final class ViewFiles implements ViewStore, AutoCloseable {
         private final Runnable beforeCut;
         private long allowedBytes;
         private long bytes;
+        private final Map<Integer, Integer> unsyncedBytes = new HashMap<>();
+        CompletableFuture<Void> synced = CompletableFuture.completedFuture(null);
         long cutMs;
 
         Copy(BackupFiles files, LongUnaryOperator room, Runnable beforeCut) {
@@ -135,6 +144,7 @@ final class ViewFiles implements ViewStore, AutoCloseable {
         @Override
         public void begin(long expectedBytes) {
             bytes = 0;
+            await(synced);
             try {
                 files.clear();
             } catch (IOException e) {
@@ -161,8 +171,23 @@ final class ViewFiles implements ViewStore, AutoCloseable {
             try {
                 files.append(shard, more);
             } catch (IOException e) {
-                throw new UncheckedIOException("cannot write to " + directory + ": " + e.getMessage(), e);
+                throw cannotWrite(e);
             }
+            if (unsyncedBytes.merge(shard, more.length, Integer::sum) < SYNC_EVERY_BYTES) return;
+            unsyncedBytes.remove(shard);
+            synced = synced.thenRunAsync(() -> sync(shard), syncer);
+        }
+
+        private void sync(int shard) {
+            try {
+                files.sync(shard);
+            } catch (IOException e) {
+                throw cannotWrite(e);
+            }
+        }
+
+        private UncheckedIOException cannotWrite(IOException e) {
+            return new UncheckedIOException("cannot write to " + directory + ": " + e.getMessage(), e);
         }
 
         @Override
@@ -237,7 +262,7 @@ final class ViewFiles implements ViewStore, AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        for (ExecutorService thread : List.of(taker, loader)) {
+        for (ExecutorService thread : List.of(taker, loader, syncer)) {
             thread.shutdownNow();
             thread.close();
         }
