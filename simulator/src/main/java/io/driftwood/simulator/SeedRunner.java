@@ -58,6 +58,7 @@ public final class SeedRunner {
             "backup: begun again",
             "backup: restored",
             "backup: opened",
+            "view: given",
             "founding: a crash in the switch",
             "founding: a crash in the copying",
             "founding: a crash in DROP",

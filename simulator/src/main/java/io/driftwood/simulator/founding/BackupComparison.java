@@ -54,7 +54,7 @@ final class BackupComparison {
     private static final int MAX_READS = 200;
     private static final int CHUNK_BYTES = 1 << 10;
     private static final int READS_PER_FAULT = 7;
-    private static final NetworkProfile UNRELIABLE = new NetworkProfile(MS, 20, 20, 20, new long[256]);
+    static final NetworkProfile UNRELIABLE = new NetworkProfile(MS, 20, 20, 20, new long[256]);
 
     private final World run;
     private final ShadowShards restored;
@@ -94,11 +94,17 @@ final class BackupComparison {
     void compare(Manifest manifest, Map<Integer, Writer> files) {
         var backup = new BackupHeap(
                 manifest, LocalReader.ADDRESS, 0, process, failure -> world.fail("it fails", failure.toString()));
-        var server = new SimulatedViewServer(net.addHost("views", Link.Role.NODE), random.split(), manifest, files);
+        var server = new SimulatedViewServer(
+                world,
+                net.addHost("views", Link.Role.NODE),
+                random.split(),
+                manifest.cluster(),
+                _ -> CompletableFuture.completedFuture(new BackupTaker.Taken(manifest, files)));
         try {
             files.forEach((shard, file) -> backup.add(shard, SimulatedViewServer.index(file)));
             backup.settle();
             readAsAProgram(server, manifest.map().rootShard());
+            if (world.violation() != null) throw new IllegalStateException("its server has complained");
             compareObjects(backup);
         } catch (RuntimeException e) {
             run.fail("an open backup can't be read", e + (world.violation() == null ? "" : ", " + world.violation()));

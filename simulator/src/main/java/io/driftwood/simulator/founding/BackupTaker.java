@@ -17,6 +17,7 @@ import io.driftwood.simulator.check.ShadowShards;
 import io.driftwood.simulator.cluster.Cluster;
 import io.driftwood.simulator.disk.SimulatedDisk;
 import io.driftwood.simulator.world.SeededRandom;
+import io.driftwood.simulator.world.SimulatedHost;
 import io.driftwood.simulator.world.SimulatedNetwork;
 import io.driftwood.simulator.world.SimulatedProcess;
 import io.driftwood.simulator.world.World;
@@ -36,21 +37,25 @@ import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** An operator who takes one backup after another during the storm, with the command's own code. */
-final class BackupTaker implements BackupRun.Destination {
-    private record Taken(Manifest manifest, Map<Integer, Writer> files) {}
+/** Takes the backups that a view server wants during the storm, with the production code, and restores them afterwards. */
+final class BackupTaker implements BackupRun.Destination, SimulatedViewServer.Source {
+    record Taken(Manifest manifest, Map<Integer, Writer> files) {}
 
     private final World world;
     private final SeededRandom random;
     private final Cluster cluster;
     private final ShadowShards shadows;
-    private final SimulatedProcess process;
-    private final Operator operator;
+    private final SimulatedHost host;
+    private final ViewAskers askers;
     private final List<Taken> taken = new ArrayList<>();
+    private SimulatedProcess process;
+    private Operator operator;
+    private BackupRun run;
+    private Runnable beforeCut = () -> {};
     private Map<Integer, Writer> files = new TreeMap<>();
 
     /** How many entries each shard had committed when the attempt first released one. */
-    private final Map<Integer, Long> atInstant = new TreeMap<>();
+    private Map<Integer, Long> atInstant = Map.of();
 
     private @Nullable Taken restored;
     private boolean isCutting;
@@ -61,7 +66,13 @@ final class BackupTaker implements BackupRun.Destination {
         this.random = random;
         this.cluster = cluster;
         this.shadows = shadows;
-        process = net.addHost("backup", Link.Role.OPERATOR).start(random.split());
+        host = net.addHost("backup", Link.Role.OPERATOR);
+        start();
+        askers = new ViewAskers(world, random.split(), Cluster.NAME, this);
+    }
+
+    private void start() {
+        process = host.start(random.split());
         var embedded = Operator.embed(
                 Options.seeds(cluster.seeds()).cluster(cluster.nameOrId()).deadline(Duration.ofSeconds(1)),
                 process,
@@ -69,24 +80,30 @@ final class BackupTaker implements BackupRun.Destination {
                 process::wake);
         process.begin(embedded.actor(), () -> {});
         operator = embedded.operator();
-        takeSoon();
+        run = new BackupRun(process, this::ask);
     }
 
-    private void takeSoon() {
-        process.schedule(random.spread(10 * MS, 1000 * MS), () -> {
-            if (isOver) return;
-            if (cluster.map().rootShard() == 0) takeSoon();
-            else take();
-        });
+    @Override
+    public void restart() {
+        process.kill(false);
+        start();
     }
 
-    private void take() {
-        var _ = new BackupRun(process, this::ask).take(this).whenComplete((manifest, failure) -> {
-            if (failure == null) keep(manifest);
-            else if (failure.getCause() instanceof BackupException) world.count("backup: given up");
-            else world.fail("a backup throws", String.valueOf(failure));
-            takeSoon();
-        });
+    boolean isClusterOpen() {
+        return cluster.map().rootShard() != 0;
+    }
+
+    @Override
+    public CompletableFuture<Taken> take(Runnable beforeCut) {
+        this.beforeCut = beforeCut;
+        return CompletableFuture.supplyAsync(() -> run.take(this), task -> process.schedule(0, task))
+                .thenCompose(backup -> backup)
+                .thenApply(this::keep)
+                .whenComplete((_, failure) -> {
+                    if (failure == null) return;
+                    if (failure.getCause() instanceof BackupException) world.count("backup: given up");
+                    else world.fail("a backup throws", String.valueOf(failure));
+                });
     }
 
     private CompletableFuture<byte[]> ask(@Nullable String address, AdminCommand command, String words) {
@@ -103,17 +120,25 @@ final class BackupTaker implements BackupRun.Destination {
 
     private void noteInstant() {
         isCutting = false;
+        atInstant = committed();
+    }
+
+    /** How many entries each shard has. */
+    Map<Integer, Long> committed() {
+        Map<Integer, Long> entries = new TreeMap<>();
         for (int id : cluster.openShards()) {
             Shard shard = shadows.shard(id);
-            if (shard != null) atInstant.put(id, shard.entries());
+            if (shard != null) entries.put(id, shard.entries());
         }
+        return entries;
     }
 
     @Override
     public void begin(long expectedBytes) {
         files = new TreeMap<>();
-        atInstant.clear();
+        atInstant = Map.of();
         isCutting = false;
+        beforeCut.run();
     }
 
     @Override
@@ -127,28 +152,32 @@ final class BackupTaker implements BackupRun.Destination {
         world.count("backup: begun again");
     }
 
-    private void keep(Manifest manifest) {
+    private Taken keep(Manifest manifest) {
         world.count("backup: taken");
-        atInstant.forEach((id, committed) -> {
-            Writer file = files.get(id);
-            long has = file == null ? -1 : shadows.entriesIn(id, Reader.of(file.toArray()));
-            // K1, K2. It may also have what the leader had proposed by then, and nothing that came after.
-            if (has < committed)
-                world.fail(
-                        "a backup is not of one instant", "shard " + id + " has " + has + " entries of " + committed);
-        });
         taken.add(new Taken(manifest, files));
+        // K1, K2. It may also have what the leader had proposed by then, and nothing that came after.
+        checkHas(taken.getLast(), atInstant, "a backup is not of one instant");
+        return taken.getLast();
+    }
+
+    void checkHas(Taken backup, Map<Integer, Long> entries, String otherwise) {
+        entries.forEach((id, committed) -> {
+            Writer file = backup.files.get(id);
+            long has = file == null ? -1 : shadows.entriesIn(id, Reader.of(file.toArray()));
+            if (has < committed) world.fail(otherwise, "shard " + id + " has " + has + " entries of " + committed);
+        });
     }
 
     void end() {
         isOver = true;
+        askers.end();
     }
 
-    /** The disks of a cluster of some other size, restored from one of the backups; or null if there is none. */
+    /** The disks of a cluster of some other size, restored from a backup that has not been yet; or null if there is none. */
     @Nullable
     Remains restore() {
         if (taken.isEmpty()) return null;
-        Taken backup = random.pick(taken);
+        Taken backup = taken.remove(random.nextInt(taken.size()));
         restored = backup;
         List<String> addresses = new ArrayList<>();
         for (String address : cluster.addressesEver()) addresses.add(random.nextInt(addresses.size() + 1), address);

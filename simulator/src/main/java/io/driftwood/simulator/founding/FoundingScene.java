@@ -26,7 +26,6 @@ import io.driftwood.wire.Refs;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.BooleanSupplier;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -83,6 +82,23 @@ public final class FoundingScene {
         } catch (FoundingAudit.Over over) {
             world.log("the audit is over");
         }
+        if (backups != null) compareOtherViews(backups);
+    }
+
+    /** Every view must equal its restore. These have no faults and no audit, which would take several times as long. */
+    private void compareOtherViews(BackupTaker views) {
+        for (Remains remains; world.violation() == null && (remains = views.restore()) != null; ) {
+            var net = new SimulatedNetwork(world, random.split(), NetworkProfile.fair(latencyNs));
+            try (ShadowShards shadows = firstShadows.successor();
+                    Cluster cluster = start(net, shadows, remains)) {
+                if (world.runUntil(() -> isOpen(cluster), PATIENCE_NS)) views.compareWith(shadows);
+                else world.fail("a founding never ends", cluster.describe());
+            }
+        }
+    }
+
+    private static boolean isOpen(Cluster cluster) {
+        return cluster.map().version() > 0 && !cluster.map().ancestry().isFounding();
     }
 
     /** @param isInterrupted whether this founding is given up half way, for another */
@@ -107,14 +123,11 @@ public final class FoundingScene {
             FoundingPhase phase =
                     isInterrupted ? random.pick(phasesOf(remains.plan().map())) : FoundingPhase.OPEN;
             FoundingPhase last = isInterrupted && random.chance(50) ? null : phase;
-            BooleanSupplier isOpen = () ->
-                    cluster.map().version() > 0 && !cluster.map().ancestry().isFounding();
-            if (!world.runUntil(
-                    () -> isOpen.getAsBoolean() || (faults.phase() == last && hasSwitched(cluster)), PATIENCE_NS))
+            if (!world.runUntil(() -> isOpen(cluster) || (faults.phase() == last && hasSwitched(cluster)), PATIENCE_NS))
                 world.fail("a founding never ends", cluster.describe());
             faults.end();
             if (world.violation() != null) return;
-            if (isOpen.getAsBoolean()) {
+            if (isOpen(cluster)) {
                 audit(net, cluster, shadows, check);
                 return;
             }
