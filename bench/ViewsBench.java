@@ -18,6 +18,7 @@ import io.driftwood.freight.service.CustomerOrder;
 import io.driftwood.freight.service.PlanningService;
 import io.driftwood.freight.service.Reservation;
 import io.driftwood.freight.service.Voyage;
+import io.driftwood.server.disk.FileTrees;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -38,7 +39,7 @@ import java.util.stream.IntStream;
  * Times views beside the plain bench, on four nodes. The view server and the readers have the cores that this program is started on.
  *
  * <pre>
- * taskset -c 16-23 ./driftwood run bench/ViewsBench.java NODE_CORES PLANNER_CORES RATE SECONDS JOB DIRECTORY
+ * taskset -c 16-23 ./driftwood run bench/ViewsBench.java NODE_CORES PLANNER_CORES RATE SECONDS JOB DIRECTORY VIEWS_DIRECTORY
  * </pre>
  *
  * <ul>
@@ -69,10 +70,13 @@ public class ViewsBench {
                 node -> IntStream.range(0, each).mapToObj(i -> "" + (first + (node - 1) * each + i)).collect(Collectors.joining(",")),
                 true);
         LocalViewServer server = new LocalViewServer(home);
-        copy = server.data().resolve("next-view");
+        Path data = Files.createTempDirectory(Files.createDirectories(Path.of(arguments[6])), "views-");
+        copy = data.resolve("next-view");
         Runtime.getRuntime().addShutdownHook(new Thread(server::kill));
         Process bench = null;
         try (LocalCluster cluster = LocalCluster.start(plan)) {
+            Files.createDirectories(server.data().getParent());
+            Files.createSymbolicLink(server.data(), data);
             String address = server.start(plan.basePort() + 2 * NODES, "--every=never", "--gap=0s", "--keep=30s");
             HeapViews views = HeapViews.at(Options.seeds(address).deadline(Duration.ofSeconds(30)));
             Driftwood heap = arguments[4].equals("jobs") ? Driftwood.connect(cluster.options()) : null;
@@ -115,12 +119,14 @@ public class ViewsBench {
                 System.out.print(name + " " + figures.get(name) + "; ");
             System.out.print("\nEach second's p99:");
             for (JsonNode second : figures.get("timeline"))
-                if (!second.get("warm_up").asBoolean()) System.out.printf(" %.0f", second.get("p99_ms").asDouble());
+                if (!second.get("warm_up").asBoolean()) System.out.printf(" %.1f", second.get("p99_ms").asDouble());
             System.out.println();
         } finally {
             if (bench != null) bench.destroy();
             server.kill();
+            Files.deleteIfExists(server.data());
             LocalCluster.delete(home);
+            FileTrees.delete(data);
         }
         System.exit(bench.waitFor());
     }
