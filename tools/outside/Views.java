@@ -108,6 +108,7 @@ final class Views {
     private void report() {
         try (HeapView view = take()) {
             seen.put(view.instant(), call("report").run(() -> addUp(view)));
+            seen.keySet().retainAll(views.list());
             while (seen.size() > 4) seen.pollFirstEntry();
         }
     }

@@ -96,8 +96,8 @@ final class BackupTaker implements BackupRun.Destination, SimulatedViewServer.So
     @Override
     public CompletableFuture<Taken> take(Runnable beforeCut) {
         this.beforeCut = beforeCut;
-        return CompletableFuture.supplyAsync(() -> run.take(this), task -> process.schedule(0, task))
-                .thenCompose(backup -> backup)
+        return CompletableFuture.runAsync(() -> {}, task -> process.schedule(0, task))
+                .thenCompose(_ -> run.take(this))
                 .thenApply(this::keep)
                 .whenComplete((_, failure) -> {
                     if (failure == null) return;
