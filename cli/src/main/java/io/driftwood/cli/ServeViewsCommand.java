@@ -11,6 +11,7 @@ import io.driftwood.transport.Address;
 import io.driftwood.transport.Credentials;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
@@ -78,7 +79,7 @@ final class ServeViewsCommand implements Runnable {
     public void run() {
         String name = cluster.seeds().cluster();
         if (name.isEmpty()) throw new CommandException("name the cluster, as in --seeds NAME@HOST:PORT");
-        var _ = settings(0);
+        var _ = settings(() -> 0);
         Credentials credentials = credentials();
         try (var source = new BackupClient(cluster.options());
                 ViewServer server = ViewServer.start(listen, credentials, data, name, source, this::settings);
@@ -98,13 +99,14 @@ final class ServeViewsCommand implements Runnable {
         return Credentials.NONE;
     }
 
-    private ViewSettings settings(long usualDiskBytes) {
+    private ViewSettings settings(LongSupplier usualDiskBytes) {
+        long givenBytes = disk == null ? 0 : Units.parseBytes(disk);
         return new ViewSettings(
                 every.equalsIgnoreCase("never") ? Duration.ZERO : Units.parseTime(every),
                 gap,
                 keep,
                 hold,
-                disk == null ? usualDiskBytes : Units.parseBytes(disk),
+                disk == null ? usualDiskBytes : () -> givenBytes,
                 Units.parseBytes(cache));
     }
 }

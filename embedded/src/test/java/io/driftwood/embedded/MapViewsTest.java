@@ -201,6 +201,10 @@ class MapViewsTest {
                 first.changes(before, then, changes::add);
                 assertEquals(List.of(new MapChange<>(1, null, crate(1))), changes);
                 assertThrows(BadArgumentException.class, () -> first.asOf(before));
+                var missing = assertThrows(
+                        BadArgumentException.class,
+                        () -> HeapMap.open(schema.asOf(before), "replaced", Integer.class, Crate.class));
+                assertEquals("this view or backup has no collection 'replaced'", missing.getMessage());
                 scope.setRoot("replaced", null);
                 try (var second = HeapMap.open(schema, "replaced", Integer.class, Crate.class);
                         HeapView now = views.take()) {

@@ -1,5 +1,6 @@
 package io.driftwood.client.collections;
 
+import io.driftwood.client.BadArgumentException;
 import io.driftwood.client.ClosedException;
 import io.driftwood.client.ConflictException;
 import io.driftwood.client.Draft;
@@ -46,6 +47,8 @@ final class Parts {
     /** What a named root points to, which is a new object if there was none. */
     static Ref openRoot(TypedScope scope, String name, Draft empty) {
         Ref found = scope.raw().getRoot(name);
+        if (found == null && scope.schema().heap().isSnapshot())
+            throw new BadArgumentException("this view or backup has no collection '" + name + "'");
         while (found == null) {
             Ref made = make(scope, empty);
             boolean isFirst = reshape(() -> scope.raw().compareAndSetRoot(name, null, made));

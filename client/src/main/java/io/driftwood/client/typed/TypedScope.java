@@ -38,6 +38,10 @@ public final class TypedScope implements Context, AutoCloseable {
         return scope;
     }
 
+    public Schema schema() {
+        return schema;
+    }
+
     /** See {@link Scope#forOneCall}. */
     public TypedScope forOneCall() {
         return new TypedScope(schema, scope.forOneCall());

@@ -93,7 +93,7 @@ public final class ViewHost implements Actor {
                         .map(view ->
                                 new ViewServerStatus.Listed(view.instantMs(), view.bytes(), view.readers, view.isKept))
                         .toList(),
-                settings.diskBytes(),
+                settings.diskBytes().getAsLong(),
                 schedule.isTaking(),
                 schedule.taken,
                 schedule.failed,

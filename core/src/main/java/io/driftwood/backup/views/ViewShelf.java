@@ -96,7 +96,7 @@ final class ViewShelf {
     long makeRoom(long bytes) {
         List<ServedView> unheld =
                 all().stream().filter(view -> !view.isKept && view.readers == 0).toList();
-        long room = settings.diskBytes() - bytesOf(all());
+        long room = settings.diskBytes().getAsLong() - bytesOf(all());
         if (room + bytesOf(unheld) < bytes)
             throw new IllegalStateException(
                     "a view needs " + bytes + " bytes or more, and the server's --disk has only "

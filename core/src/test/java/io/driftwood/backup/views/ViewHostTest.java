@@ -39,7 +39,7 @@ class ViewHostTest implements ViewStore {
                 Duration.ofSeconds(30),
                 Duration.ofMinutes(20),
                 Duration.ofHours(1),
-                diskBytes,
+                () -> diskBytes,
                 0);
         return new ViewHost(loop, this, settings, "any", List.copyOf(disk));
     }

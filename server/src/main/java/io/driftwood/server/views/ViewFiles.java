@@ -9,6 +9,7 @@ import io.driftwood.server.disk.DirectoryLock;
 import io.driftwood.server.disk.DurableFiles;
 import io.driftwood.server.disk.FileTrees;
 import io.driftwood.server.disk.OwnerOnly;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -48,6 +49,7 @@ final class ViewFiles implements ViewStore, AutoCloseable {
     private final ViewServer.Source source;
     private final Executor loop;
     private final DirectoryLock lock;
+    private volatile long usualDiskBytes;
 
     // A cut must not wait for a load or a deletion, since the shards stand still meanwhile.
     private final ExecutorService taker = thread("driftwood-view-taker");
@@ -150,6 +152,7 @@ final class ViewFiles implements ViewStore, AutoCloseable {
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
+            await(CompletableFuture.runAsync(ViewFiles.this::measureDisk, cleaner));
             makeRoom(expectedBytes);
             await(CompletableFuture.runAsync(beforeCut, loop));
         }
@@ -271,12 +274,22 @@ final class ViewFiles implements ViewStore, AutoCloseable {
     }
 
     /** What may be used if no limit is given: half of the room that the views would have if they took all. */
-    static long usualDiskBytes(Path directory, List<Stored> found) throws IOException {
-        return (Files.getFileStore(directory).getUsableSpace()
-                        + found.stream()
-                                .mapToLong(view -> view.manifest().bytes())
-                                .sum())
-                / 2;
+    long usualDiskBytes() {
+        return usualDiskBytes;
+    }
+
+    /** Before each view, or a server that started on a full disk would stay small. */
+    void measureDisk() {
+        try (Stream<Path> entries = Files.list(directory)) {
+            long ownBytes = entries.filter(path -> path.getFileName().toString().startsWith(VIEW))
+                    .flatMap(view -> Stream.ofNullable(view.toFile().listFiles()))
+                    .flatMap(Stream::of)
+                    .mapToLong(File::length)
+                    .sum();
+            usualDiskBytes = (Files.getFileStore(directory).getUsableSpace() + ownBytes) / 2;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     static void create(Path directory) throws IOException {

@@ -14,7 +14,8 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongFunction;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
 
 /** A running view server. One thread serves every reader, and others copy, check and delete the files. */
 public final class ViewServer implements AutoCloseable {
@@ -46,7 +47,7 @@ public final class ViewServer implements AutoCloseable {
             Path directory,
             String cluster,
             Source source,
-            LongFunction<ViewSettings> settings) {
+            Function<LongSupplier, ViewSettings> settings) {
         EventLoop loop = EventLoop.forNode(listen, listen.toString(), credentials);
         ViewServer server = null;
         try {
@@ -63,9 +64,11 @@ public final class ViewServer implements AutoCloseable {
         }
     }
 
-    private void serve(Path directory, String cluster, LongFunction<ViewSettings> settings) throws IOException {
+    private void serve(Path directory, String cluster, Function<LongSupplier, ViewSettings> settings)
+            throws IOException {
         List<ViewStore.Stored> found = files.find(cluster);
-        ViewSettings chosen = settings.apply(ViewFiles.usualDiskBytes(directory, found));
+        files.measureDisk();
+        ViewSettings chosen = settings.apply(files::usualDiskBytes);
         loop.start(() -> {
             host.complete(new ViewHost(loop, files, chosen, cluster, found));
             return host.join();

@@ -25,8 +25,8 @@ import java.util.function.Supplier;
 
 /** The production view server, with its files in memory. It has no cache. */
 final class SimulatedViewServer implements ViewStore {
-    private static final ViewSettings SETTINGS =
-            new ViewSettings(Duration.ZERO, Duration.ZERO, Duration.ofDays(1), Duration.ofDays(1), Long.MAX_VALUE, 0);
+    private static final ViewSettings SETTINGS = new ViewSettings(
+            Duration.ZERO, Duration.ZERO, Duration.ofDays(1), Duration.ofDays(1), () -> Long.MAX_VALUE, 0);
 
     /** Where its views come from. */
     interface Source {
