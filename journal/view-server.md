@@ -44,8 +44,12 @@ The example that undoes a deploy first compared versions, to skip keys that had 
 
 ## Checks
 
-The simulator takes backups during its faults with the server's own code. It reads the one that it has restored through the production server and client, over a network that loses, repeats and delays frames, while it breaks
-the connection and restarts the server. The schedule, the disk's limit and the real files are not under those faults: `ViewHostTest` has the first two in virtual time, and `ViewServerTest` and `ViewJobsTest` use real processes.
+At first the simulator took backups by itself, restored one of them, and read that through a server with no schedule. So V8 was never under faults. Now two programs ask the production server for views during the storm, while it is
+paused, cut off and restarted. Each view must have what was committed when it was asked for, and each is compared with a cluster restored from it. In 300 seeds of `--only objects --faults founding,crash,delay,pause`
+that was 168 views, and the planted `view-given-to-latecomers` was caught by seed 7. The disk's limit and the real files are still not simulated: `ViewHostTest` has the first, and the tests of real processes the second.
+
+The [outside check](../results/outside.md#with-views), by somebody who had not written the server, judges each view as a transaction that read every account. It and a trial of the examples found no wrong answer, and three faults:
+[a connection that was closed](bugs/view-hangs-up-on-hints.md), [a limit that stayed small](bugs/view-disk-stays-small.md), and "a backup can only be read" as the error for a map that a view lacks.
 
 ## Smaller extents
 
@@ -61,7 +65,7 @@ One thread scanned 400,000 of the planning service's orders, in a view of 195 MB
 
 To map the files would save the two system calls of a miss. It was not tried, since a file that is cut short would then be a signal, and not an exception.
 
-## Beside a load
+## Beside a load, at first
 
 The aims were set beside 100,000 replans a second on 7 million objects. `bench/ViewsBench.java` ran six times on a machine of 32 cores, with two clusters of four nodes at once. One ran `none` and `one` in turn, for 60 s, with the views on the nodes' disk.
 The other ran `jobs` on a tmpfs, with 200,000 of the planning service's orders besides. The build also synced a view's files every 2 MiB, which the product does not.
@@ -88,3 +92,38 @@ The runs above had it, and showed no such peak in the two that were not swamped,
 
 **The largest that was served** was two views of 3.65 GB, each with a map of 20 million entries, from three idle nodes. All shared four cores of a shared machine, and the files were on a tmpfs. Each view was ready in 66 s.
 A scan gave 629,000 entries a second, and `changes` compared 1.4 million keys a second. The server's process reached 1.9 GB, with no limit on its Java heap. How much of that was garbage is not known.
+
+## Beside a load, again
+
+**The guess above was wrong: the wait is mostly the checkpoint.** The bench now notes when the first shard's copy begins. Of 16 to 21 s, that was after 11 to 14, the copy took 3 to 6 more, and indexing under one. The large view's
+18 MB a second had included its checkpoint, which an idle node writes at 33. So several reads in flight were not built. They would also need a node to take reads out of order, which 0.1.0 does not.
+
+| change | gain |
+|---|---|
+| The 2 ms between reads include the round trip; files are synced on another thread as they grow; four files are indexed at once | Not timed apart. With all three a view was ready in 15.9 to 20.6 s, against 18.1 to 21.6 in the one quiet run before, which was not in turn with these |
+| At least two chunks of a cut's checkpoint in each turn ("Write a cut's checkpoint two chunks at a time") | None that showed: the first copy began after 6.4 to 15.2 s, against 5.8 to 13.0, on a shared machine. **Taken out** |
+
+A busy follower writes its checkpoint at about 15 MB a second, under half of the 33 that is meant to be its least. I took the number of its turns for the cause, and the second row says otherwise. That is the next thing to find.
+
+Three runs of `none` and three of `one` took turns on a quiet machine of 32 cores, for 55 s each at 100,000 replans a second. The views were on a tmpfs, and the build still had the second row's change.
+
+| | no view | one view |
+|---|--:|--:|
+| p99, ms | 4.87, 4.35, 4.62 | 7.36, 4.99, 4.71 |
+| p99.9, ms | 6.9, 6.0, 6.6 | 76, 8.3, 10.7 |
+| Ready in, s | | 20.6, 15.9, 17.8 |
+
+The median p99 is 8% higher, with views five times as close as the aim has them. The worst is 59% higher. That run had a second with a p99 of 96 ms, 18 s after its view was ready, and the bench saw its disk stall for 0.2% of the
+time. Whether the view's checkpoints caused that is not known. No run lasted ten minutes.
+
+`jobs` ran twice on 16 cores of a crowded machine, for about three minutes each, with a node killed during the second view. **All 19 reports added up.** Views were ready in 11.5 to 21.6 s, `changes` did 306,000 and 300,000 keys a
+second, and `restore` 1,041 and 2,214. The writers' p99 was over 100 ms, on three nodes with views back to back, and the second run missed 11,547 replans.
+
+**A map's scan still misses 250,000:** it did 188,000 to 253,000, and about 120,000 for a JVM's first one or two. With nothing else running it settles at 240,000 to 253,000. The server's one thread then takes 3.2 µs for an entry,
+and is 80% busy. Half of that is the miss, and 31% the two system calls, since each value lies in another extent. With the objects in memory the scan does 420,000 to 617,000. Neither cure was built:
+
+- To map the files would save the calls, but Java throws a fault in a mapping at some later point, where it would stop the server.
+- To keep many extents would help only maps that fit the cache, as the bench's does.
+
+**Size.** A view of 7.09 GB, with 7 million values of 1 KB on three nodes, was ready in 92.5 s. Four hard-linked copies of it were opened in 1.5 to 2.2 s each, and then took 756 MiB of a Java heap of 1 GiB, which is 2.8% of their size.
+A scan did 219,000 entries a second, and `changes` 745,000 keys, with none that differed. A view that is larger than the kernel's cache has not been tried. Several servers for one view were not built.

@@ -642,3 +642,5 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [unasked-shard-hangs-the-mark](unasked-shard-hangs-the-mark.md) | a shard gave a cycle up while only the others were polled, and no cycle ever ended | fixed |
 | [full-link-deposes-coordinator](full-link-deposes-coordinator.md) | a flood of reads from many programs over a narrow link could cost the directory an election | fixed |
 | [lost-zone-keeps-directory-voter](lost-zone-keeps-directory-voter.md) | the directory kept a dead voter for good | fixed |
+| [view-hangs-up-on-hints](view-hangs-up-on-hints.md) | a view server that had been slow closed its reader's connection | fixed |
+| [view-disk-stays-small](view-disk-stays-small.md) | a view server that restarted on a nearly full disk had little room for good | fixed |
