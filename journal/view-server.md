@@ -118,6 +118,7 @@ time. Whether the view's checkpoints caused that is not known. No run lasted ten
 
 `jobs` ran twice on 16 cores of a crowded machine, for about three minutes each, with a node killed during the second view. **All 19 reports added up.** Views were ready in 11.5 to 21.6 s, `changes` did 306,000 and 300,000 keys a
 second, and `restore` 1,041 and 2,214. The writers' p99 was over 100 ms, on three nodes with views back to back, and the second run missed 11,547 replans.
+A third run had half the cores, and kept up only 79,000 replans a second. Its two reports added up too, but its views took 30 and 45 s, and `restore` did 827 keys a second.
 
 **A map's scan still misses 250,000:** it did 188,000 to 253,000, and about 120,000 for a JVM's first one or two. With nothing else running it settles at 240,000 to 253,000. The server's one thread then takes 3.2 µs for an entry,
 and is 80% busy. Half of that is the miss, and 31% the two system calls, since each value lies in another extent. With the objects in memory the scan does 420,000 to 617,000. Neither cure was built:

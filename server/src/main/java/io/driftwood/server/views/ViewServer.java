@@ -53,7 +53,7 @@ public final class ViewServer implements AutoCloseable {
         try {
             ViewFiles.create(directory);
             server = new ViewServer(loop, new ViewFiles(directory, source, loop));
-            server.serve(directory, cluster, settings);
+            server.serve(cluster, settings);
             return server;
         } catch (IOException | RuntimeException e) {
             if (server == null) loop.close();
@@ -64,8 +64,7 @@ public final class ViewServer implements AutoCloseable {
         }
     }
 
-    private void serve(Path directory, String cluster, Function<LongSupplier, ViewSettings> settings)
-            throws IOException {
+    private void serve(String cluster, Function<LongSupplier, ViewSettings> settings) throws IOException {
         List<ViewStore.Stored> found = files.find(cluster);
         files.measureDisk();
         ViewSettings chosen = settings.apply(files::usualDiskBytes);
