@@ -88,11 +88,10 @@ class BlanksTest {
                 expected.toArray(), stage.one(MessageType.WRITE).requests().get(0));
     }
 
-    /** Grows shard 2's pool to a target of 16, and leaves it empty, with a refill of 32 on its way. */
+    /** Grows shard 2's pool to a target of 32, and leaves it empty, with a refill of 64 on its way. */
     private Sent emptyAPoolThatHasGrown() {
         links(20);
-        stage.grantBlanks();
-        links(16);
+        links(stage.grantBlanks() - 20);
         return writeTo(2);
     }
 
@@ -103,6 +102,13 @@ class BlanksTest {
                 .orElseThrow();
     }
 
+    private long commitsSent() {
+        return stage.take(MessageType.WRITE).stream()
+                .flatMap(write -> write.requests().stream())
+                .filter(request -> !Stage.isLease(request))
+                .count();
+    }
+
     private List<CompletableFuture<Ref>> links(int count) {
         return IntStream.range(0, count).mapToObj(i -> link(8)).toList();
     }
@@ -110,13 +116,34 @@ class BlanksTest {
     @Test
     void commitsThatFindABusyPoolEmptyShareItsRefills() {
         Sent refill = emptyAPoolThatHasGrown();
-        links(40);
+        links(72);
         Sent another = stage.one(MessageType.WRITE);
         assertEquals(1, another.requests().size());
         stage.reply(refill, stage.grant(refill.requests().get(0)));
-        assertEquals(32, stage.one(MessageType.WRITE).requests().size());
+        assertEquals(64, commitsSent());
         stage.reply(another, stage.grant(another.requests().get(0)));
-        assertEquals(8, writeTo(1).requests().size());
+        assertEquals(8, commitsSent());
+    }
+
+    @Test
+    void aNewPoolThatIsBusyAtOnceSendsFewLeases() {
+        for (int turn = 0; turn < 10; turn++) {
+            links(100);
+            stage.turn();
+        }
+        List<Sent> writes = stage.take(MessageType.WRITE);
+        int leases = writes.stream().mapToInt(write -> write.requests().size()).sum();
+        assertTrue(leases < 30, () -> leases + " leases");
+    }
+
+    @Test
+    void commitsGoOnWaitingForASlowRefill() {
+        emptyAPoolThatHasGrown();
+        links(3);
+        stage.take(MessageType.WRITE);
+        long sent = stage.heap.requestsSent();
+        stage.pass(800);
+        assertEquals(sent, stage.heap.requestsSent());
     }
 
     @Test

@@ -26,9 +26,10 @@ import org.jspecify.annotations.Nullable;
  * <ol>
  *   <li>A commit takes a blank for each of its new objects. A pool that is half empty asks for more, and the request rides in a
  *       frame of commits.
- *   <li>A commit that finds a pool empty sends a {@link BlankLease} of its own, and the pool then grows. At one that has grown already it
- *       waits for a refill instead, since leases for single commits would treble the writes of a program that is behind. If the shard
- *       is slow to give enough, or refuses, it sends its own after all.
+ *   <li>A pool grows as it is used, without waiting for an answer, until it lasts for about half a second.
+ *   <li>A commit that finds a pool empty sends a {@link BlankLease} of its own. At one that has grown it waits for a refill instead,
+ *       since leases for single commits would treble the writes of a program that is behind. If the shard gives too few, or the
+ *       commit's time runs short, it sends its own after all.
  *   <li>A pool shrinks when it is little used, and lets its blanks go when it is idle. They are then garbage. One that is wanted
  *       again soon afterwards is kept for longer the next time, or a slow program would wait at every commit.
  * </ol>
@@ -39,7 +40,11 @@ public final class BlankPools {
     /** A pool has up to twice this, which fits in a root update beside what else is held (L2). */
     private static final int MAX_STOCK = 3072;
 
-    public static final long MAX_WAIT_NS = 250 * MS;
+    /** Further commits send leases, which the session's queue bounds. */
+    private static final int MAX_OWED = 4 * MAX_STOCK;
+
+    /** How often those who wait for a refill are asked whether they still can. */
+    public static final long WAIT_STEP_NS = 250 * MS;
 
     private static final int MAX_IDLE_STOCK = 128;
     private static final long REVIEW_NS = 500 * MS;
@@ -64,7 +69,6 @@ public final class BlankPools {
         Pool pool = pool(shard, sizeClass);
         pool.noteUse();
         if (pool.stock.count() > 0) return pool.take(rootSet);
-        pool.hasRunOut = true;
         // Objects with text in them are of many sizes. A cell that is a little too large costs less than a wait.
         @Nullable Pool[] others = byClass.get(shard);
         for (int larger = sizeClass + 1; larger <= Math.min(sizeClass * 5 / 4, SizeClasses.COUNT - 1); larger++) {
@@ -74,8 +78,11 @@ public final class BlankPools {
         return Refs.NULL;
     }
 
-    /** A commit that has found a pool empty. It is told one of these, within {@link #MAX_WAIT_NS}. */
+    /** A commit that has found a pool empty. */
     public interface RefillWaiter {
+        /** Whether it has the time to wait for another {@link #WAIT_STEP_NS}. */
+        boolean mayAwaitRefill();
+
         /** It can now {@link #take} what it asked for. */
         void refilled();
 
@@ -87,7 +94,7 @@ public final class BlankPools {
     /** False if the commit had better send a lease of its own. */
     public boolean awaitRefill(int shard, int sizeClass, int count, RefillWaiter waiter) {
         Pool pool = pool(shard, sizeClass);
-        if (pool.target == MIN_STOCK || count > pool.target) return false;
+        if (pool.target == MIN_STOCK || count > pool.target || pool.owed >= MAX_OWED) return false;
         pool.await(new Wait(waiter, count));
         return true;
     }
@@ -138,9 +145,6 @@ public final class BlankPools {
         final ArrayDeque<Wait> waits = new ArrayDeque<>(0);
         boolean isTimed;
 
-        /** Since its last refill. */
-        boolean hasRunOut;
-
         int usedLately;
         int idleReviews;
         int keptReviews = MIN_KEPT_REVIEWS;
@@ -151,19 +155,24 @@ public final class BlankPools {
         }
 
         void noteUse() {
-            usedLately++;
+            if (++usedLately > 2 * target) target = Math.min(MAX_STOCK, 2 * target);
             if (idleReviews >= keptReviews) keptReviews = Math.min(MAX_KEPT_REVIEWS, 4 * idleReviews);
-            if (isRefillDue || asked > 0 || stock.count() > target) return;
+            if (isRefillDue || expected() > target) return;
             isRefillDue = true;
             // After this turn's other commits, so that it makes up for them too.
             loop.beforeFlush(() -> {
                 isRefillDue = false;
-                if (asked == 0) refill();
+                if (expected() <= target) refill();
             });
         }
 
+        /** What it will have left if the refills in flight are granted. */
+        private int expected() {
+            return stock.count() + asked - owed;
+        }
+
         private void refill() {
-            int most = Math.min(Limit.RESERVED_OBJECTS.max(), Math.max(target, 2 * target - stock.count()));
+            int most = Math.min(Limit.RESERVED_OBJECTS.max(), Math.max(target, 2 * target - expected()));
             asked += most;
             dispatcher.submit(new Refill(this, most), loop.now() + REFILL_NS);
         }
@@ -171,13 +180,19 @@ public final class BlankPools {
         void await(Wait wait) {
             waits.add(wait);
             owed += wait.count;
-            if (!isTimed)
-                loop.after(MAX_WAIT_NS, () -> {
-                    isTimed = false;
-                    turnAway();
-                });
+            if (!isTimed) loop.after(WAIT_STEP_NS, this::reviewWaits);
             isTimed = true;
             if (asked < owed) refill();
+        }
+
+        /** A lease of a commit's own would only queue behind a slow refill, so it is sent as late as can be. */
+        private void reviewWaits() {
+            List<Wait> late = new ArrayList<>();
+            waits.removeIf(wait -> !wait.waiter.mayAwaitRefill() && late.add(wait));
+            for (Wait wait : late) owed -= wait.count;
+            isTimed = !waits.isEmpty();
+            if (isTimed) loop.after(WAIT_STEP_NS, this::reviewWaits);
+            for (Wait wait : late) wait.waiter.notRefilled();
         }
 
         /** Nobody is left waiting without a refill in flight, so the end of the program reaches them all. */
@@ -275,8 +290,6 @@ public final class BlankPools {
 
         @Override
         protected void granted() {
-            if (pool.hasRunOut && pool.usedLately > pool.target) pool.target = Math.min(MAX_STOCK, 2 * pool.target);
-            pool.hasRunOut = false;
             pool.refillEnded(most);
         }
 

@@ -49,8 +49,8 @@ abstract class BlankOrder implements BlankPools.RefillWaiter {
 
     abstract boolean waitsForRoomAt(int shard);
 
-    /** Whether it has the time for that. */
-    boolean mayAwaitRefill() {
+    @Override
+    public boolean mayAwaitRefill() {
         return false;
     }
 
