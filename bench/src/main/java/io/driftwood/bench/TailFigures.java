@@ -2,9 +2,11 @@ package io.driftwood.bench;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.driftwood.bench.load.Effort;
 import io.driftwood.bench.load.LoadDriver;
 import io.driftwood.bench.load.TimeSpent;
 import io.driftwood.bench.load.TimeSpent.Stage;
+import java.util.Comparator;
 import java.util.Locale;
 import java.util.Map;
 
@@ -27,6 +29,11 @@ record TailFigures(LoadDriver.Totals totals) {
                 .sorted(Map.Entry.<Integer, Long>comparingByValue().reversed())
                 .limit(NODES_NAMED)
                 .forEach(node -> nodes.put(node.getKey().toString(), share(node.getValue(), slowest.replans())));
+        totals.efforts().stream()
+                .map(planner -> planner.get(Effort.Counter.MISSED))
+                .filter(missed -> missed > 0)
+                .sorted(Comparator.reverseOrder())
+                .forEach(json.putArray("missed_by_planner")::add);
         putStages(json.putObject("slowest_ms"), slowest);
         putStages(json.putObject("all_ms"), totals.all());
         return json;

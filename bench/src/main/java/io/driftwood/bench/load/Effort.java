@@ -15,7 +15,8 @@ public final class Effort {
         PACKETS,
         ROUTE_CHANGES,
         TURNS,
-        IN_LINE_NS
+        IN_LINE_NS,
+        MISSED
     }
 
     private final long[] values;
@@ -24,7 +25,7 @@ public final class Effort {
         this.values = values;
     }
 
-    static Effort of(Driftwood heap, long nowNs, long cpuNs) {
+    static Effort of(Driftwood heap, long nowNs, long cpuNs, long missed) {
         RouteStats routes = heap.routeStats();
         return new Effort(
                 nowNs,
@@ -32,7 +33,8 @@ public final class Effort {
                 heap.packetsSent(),
                 routes.routeChanges(),
                 routes.waits(),
-                routes.timeInLine().toNanos());
+                routes.timeInLine().toNanos(),
+                missed);
     }
 
     static Effort sum(List<Effort> all) {

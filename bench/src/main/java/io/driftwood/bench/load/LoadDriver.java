@@ -56,18 +56,23 @@ public final class LoadDriver implements AutoCloseable {
     /**
      * The measured part of a run.
      *
-     * @param effort of all the planners together
+     * @param efforts by planner
      * @param all the replans that were traced
      * @param slowest by planner, the slowest 1% of them, or a few more
      */
-    public record Totals(Tally tally, double seconds, Effort effort, TimeSpent all, List<TimeSpent> slowest) {
+    public record Totals(Tally tally, double seconds, List<Effort> efforts, TimeSpent all, List<TimeSpent> slowest) {
+        /** Of all the planners together. */
+        public Effort effort() {
+            return Effort.sum(efforts);
+        }
+
         /** How many the planners kept busy. */
         public double cores() {
             return perSecond(Effort.Counter.CPU_NS) / 1e9;
         }
 
         public double perSecond(Effort.Counter counter) {
-            return effort.get(counter) / seconds;
+            return effort().get(counter) / seconds;
         }
     }
 
@@ -180,7 +185,7 @@ public final class LoadDriver implements AutoCloseable {
         double seconds = effort.get(Effort.Counter.ELAPSED_NS) / 1e9 / efforts.size();
         TimeSpent traced = TimeSpent.sum(timeSpent(0));
         return new Totals(
-                total, seconds, effort, traced, slowestOf(traced.replans(), total.acknowledgedPercentileMs(99)));
+                total, seconds, efforts, traced, slowestOf(traced.replans(), total.acknowledgedPercentileMs(99)));
     }
 
     /** Hand-offs and migrations are not traced, and can be all of the slowest 1%. So it looks lower until it has 1% of those that are. */
