@@ -29,7 +29,7 @@ public interface StateMachine {
         return false;
     }
 
-    /** Whether the first node of the placement should lead whenever it can. If not, any of its nodes is as good. */
+    /** Whether the first node of the placement should be handed the lead now, if it can take it. If not, any of its nodes is as good. */
     default boolean prefersFirstNode() {
         return true;
     }
