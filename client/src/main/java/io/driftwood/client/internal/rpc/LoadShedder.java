@@ -12,7 +12,7 @@ import static io.driftwood.client.internal.common.ProgramLoop.MS;
  * </pre>
  */
 final class LoadShedder {
-    private static final long QUEUE_NS = 20 * MS;
+    static final long QUEUE_NS = 20 * MS;
 
     /** What comes within this time of a queue's beginning is a burst. */
     private static final long BURST_NS = 500 * MS;
@@ -34,8 +34,8 @@ final class LoadShedder {
     /** A shorter wait is no proof of an overload by itself, however short a call's deadline is. */
     private static final long MIN_HOPELESS_NS = 1000 * MS;
 
-    /** To refuse work everywhere, for shards that get less of it than this, would lose far more than it saved. */
-    private static final double MIN_DELAYED_SHARE = 0.125;
+    /** While only a few shards of many are behind, new work may wait there for one part in so many of its time. */
+    private static final int LOCAL_PARTS = 4;
 
     private enum State {
         FLOWING,
@@ -58,6 +58,7 @@ final class LoadShedder {
 
     private int requests;
     private long begunWaitNs;
+    private boolean isLocal;
 
     /** Since {@link #sinceNs}. */
     private long resolved;
@@ -82,15 +83,11 @@ final class LoadShedder {
         resolved += count;
     }
 
-    /**
-     * At each tick, with what all sessions have together.
-     *
-     * @param begunWaitNs the longest wait of a commit or a later read. It may have begun at any shard, so it counts at all
-     * @param delayedShare how much of the program's work goes to the shards at which such requests wait
-     */
-    void review(int requests, long newWorkWaitNs, long begunWaitNs, double delayedShare, long nowNs) {
-        this.requests = requests;
-        this.begunWaitNs = delayedShare < MIN_DELAYED_SHARE ? 0 : begunWaitNs;
+    /** At each tick. */
+    void review(QueueCensus queues, long nowNs) {
+        requests = queues.requests;
+        begunWaitNs = queues.begunWaitNs();
+        isLocal = queues.isLocal();
         if (isShedding(nowNs)) return;
         if (resolved != reviewedResolved) progressNs = nowNs;
         reviewedResolved = resolved;
@@ -99,7 +96,7 @@ final class LoadShedder {
             mostRequests = requests;
             grewNs = nowNs;
         }
-        if (Math.max(newWorkWaitNs, begunWaitNs) < QUEUE_NS) {
+        if (queues.longestWaitNs < QUEUE_NS) {
             if (state == State.FLOWING)
                 flowingRate = (flowingRate * PATIENCE_NS + resolved) / (PATIENCE_NS + nowNs - sinceNs);
             enter(State.FLOWING, nowNs);
@@ -116,6 +113,7 @@ final class LoadShedder {
     /** Whether to refuse new work that would join the lane. */
     boolean refuses(Request request, Lane lane, long nowNs) {
         if (state == State.FLOWING) return false;
+        if (isLocal) return isFarBehind(lane, request.deadlineNs - nowNs, nowNs);
         if (!isTooLong(lane, request.deadlineNs - nowNs, nowNs)) return false;
         enter(State.SHEDDING, nowNs);
         return true;
@@ -127,6 +125,14 @@ final class LoadShedder {
         resolved = 0;
         progressNs = nowNs;
         hasStalled = false;
+    }
+
+    /** Such a shard has more often a slow machine than too much to do, and then soon catches up or loses its lead. */
+    private static boolean isFarBehind(Lane lane, long timeLeftNs, long nowNs) {
+        long waitedNs = Math.max(lane.newWorkWaitNs(nowNs), lane.begunWaitNs(nowNs));
+        if (waitedNs < PATIENCE_NS) return false;
+        long expectedNs = lane.hasResumedSince(nowNs - waitedNs) ? waitedNs : Math.max(waitedNs, lane.drainNs());
+        return expectedNs > timeLeftNs / LOCAL_PARTS;
     }
 
     private boolean isTooLong(Lane lane, long timeLeftNs, long nowNs) {

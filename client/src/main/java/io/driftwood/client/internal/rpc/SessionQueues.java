@@ -27,7 +27,7 @@ final class SessionQueues {
     private final int shard;
     private final Map<Bottleneck, CallFailure> overloads = new EnumMap<>(Bottleneck.class);
 
-    // Since it was last seen with no begun work waiting: its own arrivals, and what all sessions had had by then.
+    // Since it was last seen with no work waiting: its own arrivals, and what all sessions had had by then.
     private long arrivals;
     private long earlierArrivalsOfAll;
 
@@ -106,19 +106,17 @@ final class SessionQueues {
         return reads.queued() + writes.queued();
     }
 
-    long newWorkWaitNs() {
-        return Math.max(reads.newWorkWaitNs(loop.now()), writes.newWorkWaitNs(loop.now()));
-    }
-
-    /** This shard's share of the program's requests since begun work began to wait for it, or 0 if none does. */
-    double reviewDelayedShare() {
-        if (begunWaitNs() > 0) return (double) arrivals / Math.max(1, sessions.arrivals - earlierArrivalsOfAll);
+    void countIn(QueueCensus census, int outstanding) {
+        long newWorkWaitNs = Math.max(reads.newWorkWaitNs(loop.now()), writes.newWorkWaitNs(loop.now()));
+        long begunWaitNs = begunWaitNs();
+        double share = (double) arrivals / Math.max(1, sessions.arrivals - earlierArrivalsOfAll);
+        census.add(outstanding, newWorkWaitNs, begunWaitNs, share);
+        if (newWorkWaitNs > 0 || begunWaitNs > 0) return;
         arrivals = 0;
         earlierArrivalsOfAll = sessions.arrivals;
-        return 0;
     }
 
-    long begunWaitNs() {
+    private long begunWaitNs() {
         return Math.max(reads.begunWaitNs(loop.now()), writes.begunWaitNs(loop.now()));
     }
 }

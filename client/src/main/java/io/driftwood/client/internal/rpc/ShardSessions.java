@@ -261,22 +261,16 @@ public final class ShardSessions {
     private void tick() {
         newWorkATurn = Math.min(MAX_NEW_WORK_A_TURN, newWorkATurn + newWorkATurn / 8);
         int kept = 0;
-        int requests = 0;
-        long newWorkWaitNs = 0;
-        long begunWaitNs = 0;
-        double delayedShare = 0;
+        var census = new QueueCensus();
         for (int i = 0; i < watched.size(); i++) {
             midTurn();
             ShardSession session = watched.get(i);
             session.watched = session.tick();
-            requests += session.outstanding();
-            newWorkWaitNs = Math.max(newWorkWaitNs, session.queues.newWorkWaitNs());
-            begunWaitNs = Math.max(begunWaitNs, session.queues.begunWaitNs());
-            delayedShare += session.queues.reviewDelayedShare();
+            session.queues.countIn(census, session.outstanding());
             if (session.watched) watched.set(kept++, session);
         }
         watched.subList(kept, watched.size()).clear();
-        shedder.review(requests, newWorkWaitNs, begunWaitNs, delayedShare, loop.now());
+        shedder.review(census, loop.now());
         ticking = kept > 0;
         if (ticking) loop.after(TICK_NS, this::tick);
     }
