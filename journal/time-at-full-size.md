@@ -9,3 +9,8 @@ can only be told apart from those two accidents at full size. One machine can't 
 
 The cluster is [the earlier one](../results/clusters.md#the-full-size), of 778 cores, which is the least that has held the heap. Every machine records its processor times, and every node its metrics, each two seconds.
 The coordinator logs whom each stage of a cycle waits for. If the quiet stretch is clean, the faults and the audit follow. The commands are first tried on five machines.
+
+## The second question
+
+It too is written first. The first run was stopped at 96% of the rate, and three causes were mended. **Is the whole rate now done, and what do the faults cost?** Its machines were short of cores, since the network's tunnel takes over one of each machine's three.
+So these have four, which with two nodes on each is what the target assumes. A few nodes and planners are profiled, because a replan cost them over five times what it does among four nodes.
