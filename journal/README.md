@@ -152,6 +152,7 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | [Shading the released jars](shading.md) | Netty, MicroRaft and Agrona go inside our jars, under other names | The client failed at start under Spring Boot 3.5 and 4.0.0 |
 | [A starter for Spring Boot](spring-starter.md) | One jar for both Boots; a listener for metrics; no fallback on an embedded cluster | A program with no listener pays one test of a field |
 | [A new user's trial](new-user-trial.md) | Refuse a wrong type when a collection is opened; look at a key again after a distant read | A box office, written from the documents alone, passed every audit; a second type spoiled a map for all its readers |
+| [A shorter manual](short-manual.md) | Say what a job needs, once, and leave a rare case to its error | The manual had 45,800 words, and the changelog 8,800 |
 | [Building a plan](building-a-plan.md) | Reserve references ahead | Two rounds in place of three, and a p50 lower by 0.5 to 2 ms |
 | [Threads or futures](planner-threads.md) | The planner uses futures, on the client's loop | 1.6 to 1.8 times the replans for the CPU |
 | [Callbacks that block](blocked-loop.md) | Callbacks run at one point of the turn, where a watchdog can give the loop to another thread | Other calls are 0.1 to 0.4 s late, where they hung for good |

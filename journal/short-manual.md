@@ -1,0 +1,169 @@
+# A shorter manual
+
+**Decision.** The manual says what a user must know to do a job, once. A rare case whose error explains itself is left to that error, to the
+Javadoc and to the test that pins it. The guarantees keep every promise, and the internals keep every numbered rule.
+
+## The problem
+
+docs/ had 45,800 words by `wc -w`, and the changelog 8,800. Each fix had added its exception to a page, so that the page on messages spent more
+words on unreadable ones than on sending. The changelog listed every fix of two releases, and the steps that a user must take were lost among them.
+
+## Options
+
+| Option | Why not, or why |
+|---|---|
+| Drop articles and links between sentences | It saves a tenth, and the pages were already hard to read for that reason. |
+| Move the internals out of docs/ | It meets the count, and nobody has less to read. |
+| Rewrite each page for one reader | Chosen. |
+
+Two things moved and were not cut. The conversion of early releases' data is in [convert/README.md](../convert/README.md), since nobody who begins
+with 0.1.0 needs it. The changelog's lists of fixes are in the history of `CHANGELOG.md`, and [bugs/](bugs/README.md) has each bug.
+
+## Rare cases that left the manual
+
+These held when they were taken out, and are in the manual's own words.
+
+### Types
+
+- An old object keeps the value of a retired field, and so keeps alive whatever that points to. So does a nested record, for as long as
+  programs store it unchanged.
+- Any other change, such as `long` to `Long` or adding `@Immutable`, makes `Schema.declare` throw a `DeclarationException` that explains the
+  conflict. But a program that lacks a record's last components or some of an enum's first constants, or has narrower integers, is taken for
+  an older one if it adds to none of its types. A `float` is always refused where the heap first heard of a `double`, so on a new cluster
+  start the older program first.
+- A component may be null unless it is a primitive, a `byte[]`, an `Optional` or a collection. A list of handles can't contain null. A
+  string can't contain half of a surrogate pair. A transaction's new handles can be in sets and maps, but a batch's can't until it has
+  committed.  Every JDK reads a stored value alike, but for time zones. A `ZonedDateTime` keeps its instant and its zone, so its local time
+  moves if the reader's JDK has other rules for that zone. For an appointment by the local clock, store a `LocalDateTime` and a `ZoneId`. A
+  zone that the reader's JDK lacks throws `WrongTypeException`.
+- If scopes don't suit your program, `schema.in(heap.automatic())` releases each handle once the JVM has collected it, which is later and
+  costs more. There, any handle from a transaction keeps alive everything that the transaction read.
+- The root `driftwood/types` belongs to the library, and you can't change it.
+- A preference gives way once the shard is three quarters full and another is not, so rely on it only for speed. `preferShard` also gives
+  way if the shard has not answered for a second.  `scope.raw().migrate(ref, place)` moves an object to another shard, and every reference
+  to it goes on working. It succeeds only if the object has moved. If the destination is silent for about three seconds, the move is
+  refused. A
+- Ids stay the same through migrations and salvages. If a cluster is salvaged while still on protocol 10, though, it refuses the `ObjectId`s
+  from before. `heap.objectId(id)` adds this cluster to a `long` that you know to be its own.
+- Give untyped objects type numbers below `0xF000`.
+- Storing a record that carries newer data also fails if it was read as an object and is now to be nested, or the other way round, or if it
+  holds a `Set` or a `Map` whose elements or keys differ only in the newer data.
+- If a `List` has such lookalikes, you can drop one only by keeping the very instances of the others that you read.
+- To preserve newer data, the client has to read a nested record, a `float` or a `BigInteger` before it replaces one. Such writes take an
+  extra round trip or two. `compareAndSet` can't compare sets, maps, nested records, values with a codec, or collections of handles, so use
+  a transaction for those.
+
+### Collections and indexes
+
+- **To delete a named collection, remove its root.** From then on, programs that opened it by that name get `ClosedException`, until the
+  root is put back. A write that raced with the removal may have gone into the old collection, and its exception then says
+  `mayHaveTakenEffect()`. The removal has to inform every shard, so it is refused while any shard is unavailable.  A program keeps a deleted
+  collection alive until it closes it, or a second after a call has found it deleted. If it has taken the collection's `ref()`, then only
+  closing will do. So to rename one, take that before you remove the root.
+- A **value** is an object of a declared type, so wrap a string or a number in a record. `put` takes either a record or the handle of an
+  existing object. You can open a map with its original value type, a sealed interface above that, a record below it, or `Object`.
+- A value is normally stored on its key's shard. It may be elsewhere if you put it by handle, or if the map has since spread. Reading it
+  then takes a second round trip if it is immutable, and a transaction if it is not.
+- With a scope, `getAll` and `putAll` are atomic only for each key, and a `putAll` that fails part of the way throws `PartlyDoneException`.
+- The calls whose names end in `Async` return futures. Calls that are in flight together take effect in any order, and a transaction's body
+  must wait for all of its own. If it ends with a write in flight, the transaction throws `BadArgumentException` and changes nothing.
+- Every possible key is in exactly one slice, however the map changes. A `HeapMap` is always cut in the same places. A sorted map is cut by
+  the keys that it has at the time, so cut it once and hand the slices out.
+- A value can have at most 2,048 index keys. Writing a value with very many long keys can take a transaction for each key, so use a blocking
+  call in a scope with a long deadline.
+- A path names components as the heap does, so by their `@HeapName` if they have one. Write a dot within a name as `\.`. `open` checks the
+  path against the types.
+- Where a path meets a sealed interface, each record that is stored there must have the next component. A write of one that lacks it throws
+  `DeclarationException`. If the map was opened as one record of a sealed interface, a search gives only those.
+- A value that was stored before a component was added has the key that it reads as, such as `0` or `""`.
+- Each program may use its own width of integer. A write throws `WrongTypeException` if one is too large for the index.
+- A `Float` index rounds a widened number, so a search of it by `Double` throws `WrongTypeException`. Have the newer program add an index
+  with a new name. A search of a `Double` index by `Float` finds all that round to the key, but throws if the float is a part of a record
+  and not its last.
+- Old and new programs can then write side by side. Until the upgrade is finished, a new program keeps a legacy index in its old form, and
+  builds a new `ofEach` or path in that form too. **It trusts the path to give the function's keys.** Where it sees that they differ, it
+  throws `DeclarationException`, but a search can't see an entry that is under another key. `Index.derived` is refused until then.
+- After `finish-upgrade`, the next `open` with the index builds its successor, and only then drops it. Programs that are running go on
+  writing and searching throughout. The successor may have any path and type of key, and takes one of the map's 64 numbers. Restart one
+  program for this, since nothing else begins it. A backup from between those two steps can be read, but not searched by that index until it
+  is restored.
+
+### Transactions, messages and watches
+
+- The deadline does not interrupt a body. One that returns too late is refused. So is an asynchronous one whose future has not completed,
+  within 0.2 s of the deadline.
+- `tx.get(handle, field)` conflicts only with changes to that field, whereas `tx.get(handle)` conflicts with any change to the object. It
+  returns the field as it is stored, without running the record's constructor.
+- A mismatch is not retried. The body does run again if something that it read has changed too, or if the field changes once more while the
+  mismatch is being confirmed.
+- It needs no read for a number, a string, bytes or a handle. A map's key is read just before the commit. So is a field that was added to
+  its record later, or that can be stored in several ways, as a set, a nested record or a `float` can.
+- The untyped calls are `expectLong`, `expectRef` and `expectBytes`. They read the object to see that it is mutable, unless the transaction
+  reads it whole or writes it anyway. A watch's query can't expect, and does not watch what it peeks at.
+- If the call's scope closes before you have called `outcome()`, or before the answer has come, the result's handles still work, and last
+  until the JVM collects them.  To cancel a write's future, or time it out, gives up its result, but may not stop the write. If that unlinks
+  an object, as a `swapRef`, a map's `remove` or a transaction can, nobody gets a handle on it, and it may be collected. If you need the
+  result, give the scope a short deadline instead, and use `outcome()`.
+- A refusal still costs the client some processor time, so a program that offers more than twice what its own event loops can do gets little
+  done. Sends, receives, migrations, and transactions that write to several shards without reading are
+- The wait for a transaction's first message does not count against its deadline. A wait for another does, and gives up when half of the
+  remaining time has gone. If the body runs again, it gets the same messages. If the program dies, they
+- Make the lease longer than the transaction's deadline. If it ends first, the transaction fails with `LeaseEndedException`, changes
+  nothing, and the message comes again. To wait on two channels, lease from both, and acknowledge the message that you use. Closing the
+  scope ends the other wait, and gives back what it had brought.
+- A receive never has an unknown outcome. If it is interrupted, cancelled or refused, any message that was on its way goes back to the front
+  of the queue, so a channel's only consumer still gets every message in order. A client that is closing spends up to three seconds on
+  sending the acknowledgements that it owes and releasing its other messages. Cancel or time out
+- A message that you leave stays leased for a while, in which you can still take it, and later receives get those behind it. If a
+  transaction's body catches the exception and returns, that lasts until the transaction's deadline. After `scope.receive` it lasts one
+  deadline, and at least five seconds, then a minute for the second attempt, and ten minutes for later ones. If your program keeps meeting
+  it, and never finds the channel empty, it lasts twice as long as that has gone on. It then goes back to its place. While a program holds
+  8,192 such messages of one channel, or fewer if its shard has other such channels, its receives there are refused. `scope.lease` decodes
+  nothing: `message()` throws, and the lease is yours to end.
+- A ticket that is spent or too old throws `NoTicketException`. If you cancel a `redeem`'s own future, or time it out, the client puts the
+  ticket back, for a day. It does the same if it is closed meanwhile, and spends up to three seconds on that. An object's id keeps nothing
+  alive.
+- Values are compared with `equals`, so a record that contains a `byte[]` may be returned twice. A query should only read through its `tx`.
+  If it throws, `next` throws, and the following call runs it again.
+- Once a newer program has extended a record, an older one keeps a weak reference to each instance that it reads.
+
+### Operating
+
+- **A restored cluster takes none of the old one's object ids.** Either cluster may have given the same number to another object since the
+  backup. So `exists`, `get` and `why` refuse an id that names the old cluster, and one that names none. If you know that an id is from
+  before the backup, `heap.objectId(old.id())` converts it, and the commands' refusals show the new form. If the backup was taken during a
+  salvage's hold, the new cluster has that hold too.
+- Opening reads every file once, to check it. Objects are then read from the files as they are needed, so a backup takes under a tenth of
+  its size in memory, or a few megabytes for each shard if that is more. Leave the files as they are while it is open. If one is damaged
+  meanwhile, the call that finds out fails with its name, and so does every later call.
+- A shard's leader keeps copies of the immutable objects that its transactions have lately created on other shards, so that one request can
+  read them. `driftwood_copy_hits_total` counts the edges to other shards that reads followed that way, and `driftwood_copy_misses_total`
+  the rest. A new leader starts with no copies.
+- **A list** is repaired by the first program that opens it, which needs all of its shards. It may be shorter, so that an index is given
+  again, or contain nulls. An element of a lost page throws `LostException`, and so does a scan that comes to its page, until you `set` it.
+  The repair takes 8 bytes for each such element. In a full heap or an open backup the list opens unrepaired, with a warning, and calls that
+  meet the damage throw. Until `finish-upgrade`, every `open` checks the list's pages again.
+- A node can't tell after a reboot, on another machine, or in a new container, unless its `anchors` setting names a tmpfs of the host's. Nor
+  can it if systemd's `RemoveIPC` has emptied `/dev/shm`, which spares system users. Release 0.1.0 keeps no anchors, so a node knows nothing
+  of what it did under that release until it has run on a later one.
+- You may replace `ca.pem`, `node.pem` and `node.key` with a company's. Its signature alone does not make a node, since it signs for other
+  services too. A peer's certificate must also have the name of one of these:  - the certificate that `certs` makes, `CN=Driftwood node`; -
+  on a node, its own `node.pem`; - a certificate in `ca.pem` that is not an authority's.  So append `node.pem` to every `ca.pem`, those of
+  programs and operators included. They show their token to nobody else. A name is the subject together with all the alternative names. A
+  renewal that keeps it needs no change to `ca.pem`, and one that changes it takes the steps below.
+- If a file is missing, truncated or inconsistent with the others, the process logs an error and keeps all of its earlier credentials. Fix
+  the file before that process restarts. To admit no token at all, leave only a `#` comment in the file of digests.
+- A node that starts with more replicas than usual, as after a drain, lets its Java heap grow by up to 112 MiB for each, so that it can load
+  them all. If its objects are at their limit too, it may then need more than its container has.
+- A node that restarts with less memory loads the replicas that fit, and gives up the rest. It exceeds its limit if a shard would otherwise
+  have no leader, or no third replica for more than 30 s.
+- Anything that must be on one particular shard is refused once that shard's nodes are full. That includes a channel's messages, a batch,
+  and an object that grows.
+- Under heavy load, guarantee 5 also needs `loop-core`, which reserves a core for the loops. If its memory allows, such a node starts with a
+  Java heap of 480 MB instead of 192 MB, so that the JVM collects less often. A heap size in `DRIFTWOOD_JVM_OPTIONS` overrides that.
+- `top` and `du` need the operator's credential, take `--json`, and change nothing. A shard whose leader is down, or still runs 0.1.0, is
+  named and left out, and the exit code is then 3. A failover only makes them take longer. Each shard runs four at once at most.  `top`'s
+  rates are estimates. It looks at every request of a quiet shard, and at one in 32 of a busy one, and at the first 64 objects of each.
+  Programs' own counts are of their last 5 to 10 s. It names a map if that is under one of the first 200 roots.
+- A shard with objects from protocol 9 first gives each one that migrated its id, so that a salvage can find it. That takes about three full
+  collections, so it waits for a program that is absent, and for a salvage's hold.
