@@ -167,3 +167,33 @@ These held when they were taken out, and are in the manual's own words.
   Programs' own counts are of their last 5 to 10 s. It names a map if that is under one of the first 200 roots.
 - A shard with objects from protocol 9 first gives each one that migrated its id, so that a salvage can find it. That takes about three full
   collections, so it waits for a program that is absent, and for a salvage's hold.
+
+### Limits and settings
+
+- Leases, tickets, prepared transactions, claims, migrations and programs' sessions are kept on the Java heap of every replica. A node has
+  32 MiB for them for each GiB of `memory`, and at least 128 MiB, or 96 MiB more for each further `shards-per-node`. It divides that evenly
+  among its replicas, and a shard gets the smallest share of its three nodes.
+- A lease or a ticket counts for about 200 bytes, a lock or a claim for about 1,000, and a prepared change for its size. One program's
+  leases, or one token's tickets, may take a quarter. One large transaction at a time is prepared outside the share. Beyond that, new work
+  waits, and its error says "its share of its nodes' memory has no room". So after a drain to fewer or smaller nodes, the counts above may
+  be out of reach. A drain or a rebuild waits if it would take a node past one and a half times its room.
+- To run many idle nodes on one machine, you can shrink their Java heaps with `-Xms32m -XX:SoftMaxHeapSize=128m
+  -XX:ZCollectionIntervalMajor=30 -XX:ZUncommitDelay=30`. They then stall briefly whenever that heap grows. `cluster up` does this for more
+  than 16 nodes. If each of those has less than half a core, it also lowers their priority and turns off the JVM's optimizing compiler.
+- Nodes, programs and commands look up a name in `/etc/hosts`, and then in DNS as `/etc/resolv.conf` directs. They do not use the JVM's
+  cache, and they ask the JVM's resolver only for a name that neither source has ever known. With `-Djdk.net.hosts.file`, they use only that
+  file.
+- and logs `cannot resolve`. A node waits 15 s for the name in `listen` to exist, and then exits.
+
+The shares of a node's buffers were:
+
+| Share | MiB | When it is full |
+|---|--:|---|
+| `handshakes` | 64 | New connections wait. |
+| `connections` | 384 | Programs' connections are refused. There is room for 10,752 with TLS, and 15,000 without. |
+| `client_input`, `node_input` | 48 each | Incoming messages are dropped. |
+| `client_output`, `node_output` | 96, 128 | Outgoing messages are dropped, and very slow readers are disconnected. |
+| `proposals`, `reads` | 48, 16 | Writes or reads are dropped. |
+| `client_roots` | 48 | Some garbage waits for the next collection cycle. |
+| `watches` | 16 | Watches and receivers poll. |
+| `copies` | 64 | The oldest copies of other shards' immutable objects go, and reading those takes another request. It stays nearly full on a busy node. |
