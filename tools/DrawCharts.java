@@ -10,6 +10,9 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.function.DoubleUnaryOperator;
 import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Draws results/charts from the tables in results/. At the project's root: {@code ./driftwood run tools/DrawCharts.java}. */
 public final class DrawCharts {
@@ -40,7 +43,7 @@ public final class DrawCharts {
     /** Takes the directory to draw into, if that is not results/charts. */
     public static void main(String[] args) throws IOException {
         Path charts = Path.of(args.length > 0 ? args[0] : "results/charts");
-        Files.writeString(charts.resolve("peers.svg"), new DrawCharts().peers(read("throughput")));
+        Files.writeString(charts.resolve("peers.svg"), new DrawCharts().peers(read("throughput"), read("planning")));
         Files.writeString(
                 charts.resolve("ten-minutes.svg"),
                 new DrawCharts()
@@ -76,42 +79,70 @@ public final class DrawCharts {
         return rows;
     }
 
-    /** A row for each system, the quickest first. It has the runs of the session and commit that measured it last. */
-    private String peers(List<Row> all) {
+    private String peers(List<Row> plain, List<Row> planning) {
+        List<Row> best = latest(plain).stream().filter(run -> run.text("qualifies").equals("yes")).toList();
+        List<Row> indexed = latest(planning.stream()
+                .filter(run -> run.text("job").equals("indexed") && run.text("callers").equals("256"))
+                .toList());
+        int middle = 70 + heightOf(best);
+        begin("Commits a second on 8 server cores. A dot for each run", middle + heightOf(indexed));
+        legend("every write synced", BLUE);
+        legend("no disk", ORANGE);
+        panel("Plain replans, at a p99 within 10 ms", 70, best, DrawCharts::won);
+        panel("Indexed replans, with 256 callers", middle, indexed, run -> run.number("commits_per_s"));
+        return end();
+    }
+
+    /** For each system, the runs of the session and commit that measured it last on the usual hardware. */
+    private static List<Row> latest(List<Row> everywhere) {
+        List<Row> all = everywhere.stream().filter(run -> run.text("machine").equals("epyc-32")).toList();
         Function<Row, String> series = run -> run.text("session") + " " + run.text("commit");
         Map<String, String> latest = new HashMap<>();
         for (Row run : all) if (SYSTEMS.contains(run.text("system"))) latest.put(run.text("system"), series.apply(run));
-        List<Row> runs = all.stream()
-                .filter(run -> series.apply(run).equals(latest.get(run.text("system"))))
-                .filter(run -> run.text("qualifies").equals("yes"))
-                .sorted(Comparator.comparingDouble(run -> -run.number("replans_per_s")))
-                .toList();
-        List<String> systems = runs.stream().map(run -> run.text("system")).distinct().toList();
-        double most = runs.getFirst().number("replans_per_s");
-        int step = most > 300_000 ? 100_000 : 50_000;
+        return all.stream().filter(run -> series.apply(run).equals(latest.get(run.text("system")))).toList();
+    }
+
+    private static double won(Row run) {
+        Matcher won = Pattern.compile("(\\d+) won").matcher(run.text("note"));
+        if (!won.find()) throw new IllegalArgumentException("this run's note must give its commits a second, as 'N won': " + run);
+        return Double.parseDouble(won.group(1));
+    }
+
+    private static List<String> systemsOf(List<Row> runs) {
+        return runs.stream().map(run -> run.text("system")).distinct().toList();
+    }
+
+    private static int heightOf(List<Row> runs) {
+        return 52 + 30 * systemsOf(runs).size();
+    }
+
+    /** A row for each system, the quickest first. */
+    private void panel(String title, int y, List<Row> unsorted, ToDoubleFunction<Row> commits) {
+        List<Row> runs = unsorted.stream().sorted(Comparator.comparingDouble(commits).reversed()).toList();
+        List<String> systems = systemsOf(runs);
+        double most = commits.applyAsDouble(runs.getFirst());
+        int step = most > 300_000 ? 100_000 : most > 70_000 ? 50_000 : 10_000;
         double limit = Math.ceil(most / step) * step;
         DoubleUnaryOperator x = rate -> 120 + 600 * rate / limit;
-        int bottom = 58 + 30 * systems.size();
-        begin("Replans a second at a p99 within 10 ms, on 8 server cores. A dot for each run", bottom + 26);
-        legend("every write synced", BLUE);
-        legend("no disk", ORANGE);
+        int top = y + 8;
+        int bottom = top + 30 * systems.size();
+        svg.format("<text x='10' y='%d' font-weight='bold'>%s</text>\n", y, title);
         for (int rate = 0; rate <= limit; rate += step) {
-            svg.format("<path d='M%.1f 58V%d' stroke='#e4e4e4'/>\n", x.applyAsDouble(rate), bottom);
+            svg.format("<path d='M%.1f %dV%d' stroke='#e4e4e4'/>\n", x.applyAsDouble(rate), top, bottom);
             text(x.applyAsDouble(rate), bottom + 16, "middle", String.format(Locale.ROOT, "%,d", rate));
         }
         for (int i = 0; i < systems.size(); i++) {
-            svg.format("<path d='M120 %dh600' stroke='#e4e4e4'/>\n", 73 + 30 * i);
-            text(108, 77 + 30 * i, "end", systems.get(i));
+            svg.format("<path d='M120 %dh600' stroke='#e4e4e4'/>\n", top + 15 + 30 * i);
+            text(108, top + 19 + 30 * i, "end", systems.get(i));
         }
         for (Row run : runs) {
             String system = run.text("system");
             svg.format(
                     "<circle cx='%.1f' cy='%d' r='5.5' fill='%s' fill-opacity='0.8' stroke='white'/>\n",
-                    x.applyAsDouble(run.number("replans_per_s")),
-                    73 + 30 * systems.indexOf(system),
+                    x.applyAsDouble(commits.applyAsDouble(run)),
+                    top + 15 + 30 * systems.indexOf(system),
                     system.equals("Driftwood") || system.endsWith("synced") ? BLUE : ORANGE);
         }
-        return end();
     }
 
     /** Milliseconds on a logarithmic scale, against seconds. */
