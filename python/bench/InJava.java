@@ -20,8 +20,8 @@ public class InJava {
     public static void main(String[] seeds) {
         try (Driftwood heap = Driftwood.connect(seeds)) {
             Schema schema = Schema.declare(heap, Order.class);
-            measure(schema, "small", 1_000_000, 0);
-            measure(schema, "large", 50_000, 50);
+            measure(schema, "small", 500_000, 0);
+            measure(schema, "large", 25_000, 50);
         }
     }
 
@@ -51,16 +51,16 @@ public class InJava {
         System.out.printf("java %s: get %.0f us, put %.0f us, get and put %.0f us, visit %.0f/s%n", name, get, put, both, rate);
     }
 
-    /** Of the second of two seconds. */
+    /** Of the last of four seconds. */
     static double medianMicros(Schema schema, long keys, BiConsumer<TypedScope, Long> call) {
         long[] times = new long[1 << 20];
         int calls = 0;
         try (TypedScope scope = schema.scope()) {
-            for (long beganNs = System.nanoTime(), at = 0, nowNs = beganNs; nowNs - beganNs < 2e9; at++) {
+            for (long beganNs = System.nanoTime(), at = 0, nowNs = beganNs; nowNs - beganNs < 4e9; at++) {
                 long startNs = System.nanoTime();
                 call.accept(scope, at * 7919 % keys);
                 nowNs = System.nanoTime();
-                if (nowNs - beganNs > 1e9) times[calls++] = nowNs - startNs;
+                if (nowNs - beganNs > 3e9) times[calls++] = nowNs - startNs;
             }
         }
         Arrays.sort(times, 0, calls);

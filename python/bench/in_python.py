@@ -31,16 +31,16 @@ class Order:
 
 
 def median_micros(heap: Heap, keys: int, call: Callable[[Scope, int], object]) -> float:
-    """Of the second of two seconds."""
+    """Of the last of four seconds."""
     times = []
     with heap.scope() as scope:
         began = now = time.perf_counter()
         key = 0
-        while now - began < 2:
+        while now - began < 4:
             start, key = time.perf_counter(), (key + 7919) % keys
             call(scope, key)
             now = time.perf_counter()
-            if now - began > 1:
+            if now - began > 3:
                 times.append(now - start)
     return statistics.median(times) * 1e6
 
@@ -65,6 +65,7 @@ def measure(heap: Heap, name: str, count: int) -> None:
     both = median_micros(
         heap, count, lambda scope, key: scope.transact(lambda tx: orders.put(tx, key, orders.get(tx, key) or {}))
     )
+    rows_a_second(count, orders.visit, lambda order: order["number"])  # The gateway is warm only after this.
     visit = rows_a_second(count, orders.visit, lambda order: order["number"])
     classes = rows_a_second(count, typed.visit, lambda order: order.number)
     with heap.scope() as scope:
@@ -77,5 +78,5 @@ def measure(heap: Heap, name: str, count: int) -> None:
 
 if __name__ == "__main__":
     with driftwood.connect(sys.argv[1:]) as connected:
-        measure(connected, "small", 1_000_000)
-        measure(connected, "large", 50_000)
+        measure(connected, "small", 500_000)
+        measure(connected, "large", 25_000)

@@ -1,9 +1,12 @@
 """Maps, with their scans and searches."""
 
+import weakref
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass
+from itertools import repeat
 from typing import Any, Generic, NamedTuple, Self, TypeVar
 
+from ._gateway import unchanged
 from ._handles import Handle
 from ._scopes import Context, Scope, Transaction
 from ._values import Values, check_is_record, keeping_none
@@ -46,12 +49,21 @@ class _Opened:
         self.values = values
         self.gateway = values.link.gateway
         self.number: int = wire["map"]
-        self.key = keeping_none(values.reader(wire["keyType"], Any))
+        weakref.finalize(self, self.gateway.close, self.number)
+        self.key = values.reader(wire["keyType"], Any) or unchanged
+        self.many = values.records_reader(wire["valueType"], record)
         self.value = keeping_none(values.record_reader(wire["valueType"], record))
 
     def entries(self, rows: list[Any]) -> list[Entry[Any]]:
-        key, value, handle = self.key, self.value, self.values.link.handle
-        return [Entry(key(row[0]), value(row[2]), handle(row[1])) for row in rows]
+        if not rows:
+            return []
+        keys, handles, values = zip(*rows, strict=True)
+        columns = (
+            keys if self.key is unchanged else map(self.key, keys),
+            self.many(list(values)),
+            map(self.values.link.handle, handles),
+        )
+        return list(map(tuple.__new__, repeat(Entry), zip(*columns, strict=True)))
 
 
 class HeapMap(Generic[V]):
@@ -111,7 +123,7 @@ class HeapMap(Generic[V]):
         """The values of those keys that have one, in about the time that one takes."""
         opened, asked = self._in(context._values), list(keys)
         found = context._call("map.getAll", map=opened.number, keys=list(map(opened.values.write_key, asked)))
-        return {key: opened.value(value) for key, value in zip(asked, found, strict=True) if value is not None}
+        return {key: value for key, value in zip(asked, opened.many(found), strict=True) if value is not None}
 
     def handle(self, context: Context, key: Any) -> Handle | None:
         """The value's object, without reading it."""

@@ -12,6 +12,7 @@ from typing import Any, SupportsIndex
 from zoneinfo import ZoneInfo, ZoneInfoNotFoundError
 
 _NANOSECONDS = re.compile(r"\.\d{7}")
+_LONGEST_PLAIN = len("2027-01-09T08:30:00.000000Z")
 _DURATION = re.compile(r"PT(?:(-?\d+)H)?(?:(-?\d+)M)?(?:(-?[\d.]+)S)?")
 
 
@@ -42,6 +43,8 @@ def _remembering(value: _Exact, text: str) -> _Exact:
 
 
 def _datetime(text: str) -> Any:
+    if len(text) <= _LONGEST_PLAIN and text[-1] == "Z":
+        return datetime.fromisoformat(text)
     local, _, zone = text.partition("[")
     is_exact = _NANOSECONDS.search(local) is None
     value = datetime.fromisoformat(local)

@@ -14,6 +14,8 @@ import typing
 from collections.abc import Callable, Iterable, Mapping
 from datetime import date, time, timedelta
 from decimal import Decimal
+from itertools import repeat
+from operator import itemgetter
 from types import UnionType
 from typing import Any
 from uuid import UUID
@@ -29,6 +31,8 @@ ANY = "java.lang.Object"
 
 Reader = Callable[[Any], Any]
 """It is never given None."""
+
+ListReader = Callable[[list[Any]], list[Any]]
 
 _MAX_DEPTH = 130
 _AS_THEY_ARE = frozenset({str, bool, type(None)})
@@ -87,7 +91,7 @@ class Values:
     def __init__(self, link: Link) -> None:
         self.link = link
         self._types: Types = {}
-        self._plans: dict[tuple[str, Any], Reader] = {}
+        self._plans: dict[tuple[str, Any], ListReader] = {}
         self._members: dict[type, list[tuple[str, str]]] = {}
 
     def _current(self) -> Types:
@@ -160,62 +164,72 @@ class Values:
 
     def record_reader(self, place: str, hint: Any) -> Reader:
         """For a place in which that record goes without its name."""
+        return lambda members: self._plan(members.get(TYPE, place), hint)([members])[0]
 
-        def read(members: dict[str, Any]) -> Any:
-            self._current()
-            key = (members.get(TYPE, place), hint)
-            plan = self._plans.get(key)
-            if plan is None:
-                plan = self._plans[key] = self._plan(*key)
-            return plan(members)
+    def records_reader(self, place: str, hint: Any) -> ListReader:
+        """The same for many. If they are all alike it goes a component at a time, which leaves most loops to C."""
+        read = keeping_none(self.record_reader(place, hint))
 
-        return read
+        def read_all(records: list[Any]) -> list[Any]:
+            if not records or None in records:
+                return list(map(read, records))
+            names = set(map(dict.get, records, repeat(TYPE), repeat(place)))
+            return self._plan(names.pop(), hint)(records) if len(names) == 1 else list(map(read, records))
 
-    def _plan(self, name: str, hint: Any) -> Reader:
-        classes = records_in(hint)
-        if not classes:
-            return self._converting({each: self.reader(of, Any) for each, of in self._current()[name].items()})
-        record = next((each for each in classes if _is_name_of(heap_name(each), name)), None)
-        if record is None:
-            raise WrongTypeError(
-                f"expected a {' or a '.join(map(heap_name, classes))}, but found a {name}."
-                " If that is the same record, give the class a `heap_name`"
-            )
+        return read_all
+
+    def _plan(self, name: str, hint: Any) -> ListReader:
+        components = self._current()[name]
+        plan = self._plans.get((name, hint))
+        if plan is None:
+            classes = records_in(hint)
+            record = next((each for each in classes if _is_name_of(heap_name(each), name)), None)
+            if classes and record is None:
+                raise WrongTypeError(
+                    f"expected a {' or a '.join(map(heap_name, classes))}, but found a {name}."
+                    " If that is the same record, give the class a `heap_name`"
+                )
+            plans = self._plans
+            if record is None:
+                plan = _converting({each: self.reader(of, Any) for each, of in components.items()})
+            else:
+                plan = self._constructing(name, record)
+            plans[name, hint] = plan
+        return plan
+
+    def _constructing(self, name: str, record: type) -> ListReader:
         components = self._current()[name]
         fields = [field for field in dataclasses.fields(record) if field.init]
         if any(_component_for(field.name, components) not in components for field in fields):
             components = self._read_again()[name]
-        members = [(field.name, _component_for(field.name, components)) for field in fields]
+        members = {field.name: _component_for(field.name, components) for field in fields}
         hints = typing.get_type_hints(record)
-        convert = self._converting(
-            {each: self.reader(components[each], hints[field]) for field, each in members if each in components}
+        convert = _converting(
+            {each: self.reader(components[each], hints[field]) for field, each in members.items() if each in components}
         )
         required = {field.name for field in fields if field.default is field.default_factory}
+        columns = [itemgetter(each) for each in members.values()]
+        is_positional = bool(fields) and not any(field.kw_only for field in fields)
 
-        def construct(given: dict[str, Any]) -> Any:
-            convert(given)
-            arguments = {field: given[each] for field, each in members if each in given}
-            if len(arguments) < len(members) and not required <= arguments.keys():
+        def by_names(given: dict[str, Any]) -> Any:
+            arguments = {field: given[each] for field, each in members.items() if each in given}
+            if not required <= arguments.keys():
                 raise DeclarationError(
                     f"{record.__name__} has {', '.join(sorted(required - arguments.keys()))},"
                     f" but the heap's {name} has only {', '.join(components)}"
                 )
             return record(**arguments)
 
+        wanted = frozenset(members.values())
+
+        def construct(records: list[Any]) -> list[Any]:
+            convert(records)
+            # If the declarations grew meanwhile, the later ones have more.
+            if is_positional and wanted <= records[0].keys():
+                return list(map(record, *[map(column, records) for column in columns]))
+            return list(map(by_names, records))
+
         return construct
-
-    @staticmethod
-    def _converting(readers: dict[str, Reader | None]) -> Reader:
-        needed = [(name, read) for name, read in readers.items() if read is not None]
-
-        def convert(members: dict[str, Any]) -> dict[str, Any]:
-            for name, read in needed:
-                value = members.get(name)
-                if value is not None:
-                    members[name] = read(value)
-            return members
-
-        return convert
 
     def reader(self, of: dict[str, Any], hint: Any) -> Reader | None:
         """None if JSON has it as it should be."""
@@ -255,7 +269,24 @@ class Values:
             return lambda elements: tuple(map(read, elements))
         if of["form"] == "SET" and wanted is not list:
             return lambda elements: _hashed(frozenset if wanted is frozenset else set, list(map(read, elements)))
+        if of["arguments"][0]["form"] in ("RECORD", "SEALED"):
+            return self.records_reader(of["arguments"][0]["name"], hints[0])
         return None if first is None else lambda elements: list(map(read, elements))
+
+
+def _converting(readers: dict[str, Reader | None]) -> ListReader:
+    """It changes the dicts in place."""
+    needed = [(name, read) for name, read in readers.items() if read is not None]
+
+    def convert(records: list[Any]) -> list[Any]:
+        for name, read in needed:
+            for members in records:
+                value = members.get(name)
+                if value is not None and type(value) is not float:
+                    members[name] = read(value)
+        return records
+
+    return convert
 
 
 def keeping_none(read: Reader | None) -> Callable[[Any], Any]:

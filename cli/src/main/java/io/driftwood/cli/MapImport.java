@@ -48,6 +48,7 @@ final class MapImport {
     private long read;
     private long stored;
     private long removed;
+    private long partial;
     private long savedOfLoad;
 
     /** @param value null to remove the key */
@@ -75,14 +76,20 @@ final class MapImport {
         } finally {
             scope.close();
         }
-        if (badLine == null)
-            return onlyChecks ? "All " + entries(read) + " are good. Nothing was stored." : done() + ".";
+        if (badLine == null) return summary();
         throw new CommandException(
                 badLine + "\n"
                         + (stored + removed == 0
                                 ? "Nothing was stored."
                                 : done()
                                         + ": all that come before that line, and none after. Mend it, and import the file again."));
+    }
+
+    private String summary() {
+        String all = onlyChecks ? "Checked " + entries(read) + ", and stored nothing." : done() + ".";
+        if (partial == 0) return all;
+        return all + " In " + Units.count(partial) + " of them components are left out. Those keep their values,"
+                + " or for a new key are null, zero or empty.";
     }
 
     private String done() {
@@ -158,6 +165,7 @@ final class MapImport {
             var _ = value.draft().sizeBytes();
         }
         read++;
+        if (value != null && !value.isWhole()) partial++;
         showProgress();
         return new Change(key, (crc.getValue() << 32) ^ Arrays.hashCode(bytes), value, input.place());
     }

@@ -77,6 +77,10 @@ final class HandleTable implements Numbering.Closing {
         return held.size() - 1;
     }
 
+    synchronized boolean isEmpty() {
+        return held.isEmpty();
+    }
+
     /** The place and the id of each object that a committed attempt has made. */
     synchronized List<List<Long>> newIds() {
         return placesOfNew.entrySet().stream()

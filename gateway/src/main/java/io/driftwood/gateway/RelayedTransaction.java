@@ -64,6 +64,8 @@ final class RelayedTransaction {
     private void run(TypedScope in, boolean isOnce) {
         try {
             HandleTable last = isOnce ? in.transactOnce(this::body) : in.transact(this::body);
+            // Otherwise a scope that lasts would keep every transaction that it has had.
+            if (last.isEmpty()) dropAttempt();
             if (waiting != null) waiting.replyWith(committed(last));
         } catch (OutcomeUnknownException unknown) {
             HandleTable last = attempt;

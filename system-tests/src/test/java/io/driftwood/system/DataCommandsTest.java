@@ -204,7 +204,7 @@ class DataCommandsTest extends SmallCluster {
                     "{'key':'b1','value':{'customer':'Cole','slots':4}}",
                     "{'key':'a2','value':{'slots':3}}",
                     "{'key':'old','gone':true}");
-            driftwood().succeeds("import --map orders in", "Stored 4 entries, and removed 1 key");
+            driftwood().succeeds("import --map orders in", "Stored 4 entries, and removed 1 key", "In 3 of them");
             assertEquals(new Order("Birk", 3, List.of()), orders.get(scope, "a2"));
             assertEquals(1, orders.find(scope, Order.BY_PORT, "Hull").count());
         }

@@ -19,12 +19,13 @@ public final class PlainRecord implements Classless {
     /** Takes the place of a component's value. */
     public static final Object LEFT_OUT = new Object();
 
-    /** What each draft was made from, since an index on a derived component must know whether that was given. */
+    /** What each immutable draft was made from, since an index on a derived component must know whether that was given. */
     private static final WeakTable<PlainRecord> SOURCES = new WeakTable<>();
 
     final HeapTypes.Declared type;
     final List<?> values;
     private final HeapTypes types;
+    private volatile @Nullable Draft alone;
 
     /** @param values one for each component. They are plain, but that a nested record is a {@code PlainRecord} too, and must never change */
     public PlainRecord(HeapTypes types, HeapTypes.Declared type, List<?> values) {
@@ -58,9 +59,11 @@ public final class PlainRecord implements Classless {
         return isWhole() && type.types().stream().noneMatch(HeapType::holdsRecords);
     }
 
-    /** As a new object. */
+    /** As a new object. The draft is not to be changed. */
     public Draft draft() {
-        return draft(null, List.of());
+        Draft made = alone;
+        if (made == null) alone = made = draft(null, List.of());
+        return made;
     }
 
     /** As an object that takes another's place. */
@@ -93,8 +96,10 @@ public final class PlainRecord implements Classless {
             PlainField field = new PlainField(types, type, at);
             field.store(field.over(values.get(at), old != null && field.isMerged() ? before.get(at) : null), sink);
         }
+        if (!type.isImmutable()) return draft;
         SOURCES.sweep();
-        SOURCES.put(draft, this);
-        return type.isImmutable() ? draft.immutable() : draft;
+        // A copy, since what the table keeps must not lead to the draft.
+        SOURCES.put(draft, new PlainRecord(types, type, values));
+        return draft.immutable();
     }
 }
