@@ -164,6 +164,7 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | [One object for an attempt](one-attempt.md) | An `Attempt` extends its body's `Workspace`, and open calls are listed without a lock. No arena | A replan costs its planner about a tenth less; the aim of 8 µs was missed |
 | [What a replan costs its client](client-cost.md) | Encode records straight into images, and have the JIT inline less | The compiler had 36% of a planner's core after 25 s of load |
 | [Indexes are data](indexes-are-data.md) | An index's keys follow from stored bytes and a declared path, and no user code runs | Each check of a lambda bred another wrong answer |
+| [Records with no class, and Python](classless-values.md) | Open the ordinary map by its own declaration, and run the Java client as Python's child | Indexes, roots and commits keep one implementation |
 | [Salvaged lists](salvaged-lists.md) | Repair a list once, when it is opened | Guessing in each call had bred three bugs |
 | [Declared types](declared-types.md) | Refuse a type unless all its values can be stored, and compare zoned times by instant and zone | Reading all that `declare` accepts found five more faults |
 

@@ -181,6 +181,7 @@ def test_an_interrupted_receive_takes_no_message(heap: Heap, own: Heap, name: st
     with heap.scope() as other, own.scope() as scope:
         other.set_root(name, other.open_channel(1))
         channel = scope.get_root(name)
+        signal.signal(signal.SIGINT, signal.default_int_handler)  # A shell's background job ignores it.
         threading.Timer(0.5, signal.pthread_kill, (threading.get_ident(), signal.SIGINT)).start()
         with pytest.raises(KeyboardInterrupt):
             scope.receive(channel, timeout=60)

@@ -1,6 +1,7 @@
 """The child process that has the Java client, and the JSON-RPC that is spoken with it."""
 
 import contextlib
+import io
 import itertools
 import json
 import os
@@ -34,7 +35,7 @@ class Gateway:
         try:
             # In a session of its own, so that Ctrl-C leaves it to be closed in order.
             self.process = subprocess.Popen(
-                command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, start_new_session=True
+                command, bufsize=0, stdin=subprocess.PIPE, stdout=subprocess.PIPE, start_new_session=True
             )
         except OSError as cause:
             raise GatewayError(
@@ -43,7 +44,7 @@ class Gateway:
             ) from cause
         assert self.process.stdin and self.process.stdout
         self._requests = self.process.stdin.fileno()
-        self._answers = self.process.stdout
+        self._answers = io.BufferedReader(io.FileIO(self.process.stdout.fileno(), closefd=False), 1 << 16)
         self.types: dict[int, Types] = {}
         """For each heap or view. A new reading is a new object."""
 
@@ -213,6 +214,10 @@ class Gateway:
         with contextlib.suppress(subprocess.TimeoutExpired):
             self.process.wait(_SECONDS_TO_CLOSE)
         self.process.kill()
+        self.process.wait()
+        # Not yet, since another thread may be about to use their numbers.
+        for pipe in filter(None, (self.process.stdin, self.process.stdout)):
+            weakref.finalize(self, pipe.close)
 
     def _leave_to_parent(self) -> None:
         """After a fork. If the child kept the pipes, the gateway would outlive the parent, with all that it holds."""

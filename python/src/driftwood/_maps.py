@@ -89,6 +89,11 @@ class HeapMap(Generic[V]):
             raise BadArgumentError(f"there is no root {self._where!r}. A Java program makes a map, by opening it")
         return _Opened(values, wire, self._record)
 
+    def _for(self, context: Context) -> _Opened:
+        if not isinstance(context, Context):
+            raise BadArgumentError(f"a map's call takes a scope or a transaction first, and not {context!r}")
+        return self._in(context._values)
+
     def _in(self, values: Values) -> _Opened:
         """A named map outlives a gateway, and is opened again in the next."""
         if self._is_closed:
@@ -115,43 +120,43 @@ class HeapMap(Generic[V]):
 
     def get(self, context: Context, key: Any) -> V | None:
         """A copy of the key's value, or None if it has none."""
-        opened = self._in(context._values)
+        opened = self._for(context)
         value: V | None = opened.value(context._call("map.get", map=opened.number, key=opened.values.write_key(key)))
         return value
 
     def get_all(self, context: Context, keys: Iterable[Any]) -> dict[Any, V]:
         """The values of those keys that have one, in about the time that one takes."""
-        opened, asked = self._in(context._values), list(keys)
+        opened, asked = self._for(context), list(keys)
         found = context._call("map.getAll", map=opened.number, keys=list(map(opened.values.write_key, asked)))
         return {key: value for key, value in zip(asked, opened.many(found), strict=True) if value is not None}
 
     def handle(self, context: Context, key: Any) -> Handle | None:
         """The value's object, without reading it."""
-        opened = self._in(context._values)
+        opened = self._for(context)
         found = context._call("map.handle", map=opened.number, key=opened.values.write_key(key))
         return context._link.handle_or_none(found)
 
     def size(self, context: Context) -> int:
         """It reads every key."""
-        count: int = context._call("map.size", map=self._in(context._values).number)
+        count: int = context._call("map.size", map=self._for(context).number)
         return count
 
     def put(self, context: Scope | Transaction, key: Any, value: V | Mapping[str, Any] | Handle) -> Handle | None:
         """Makes a new object of the value, and gives the one that it replaces. What the value leaves out is kept."""
-        return self._displace(context, "map.put", key, value=context._values.write(value))
+        return self._displace(context, "map.put", key, value=self._for(context).values.write(value))
 
     def put_if_absent(
         self, context: Scope | Transaction, key: Any, value: V | Mapping[str, Any] | Handle
     ) -> Handle | None:
         """Gives the object that was there, or None if this one went in."""
-        return self._displace(context, "map.put", key, value=context._values.write(value), ifAbsent=True)
+        return self._displace(context, "map.put", key, value=self._for(context).values.write(value), ifAbsent=True)
 
     def remove(self, context: Scope | Transaction, key: Any) -> Handle | None:
         """Gives the object that was there."""
         return self._displace(context, "map.remove", key)
 
     def _displace(self, context: Context, method: str, key: Any, **params: Any) -> Handle | None:
-        opened = self._in(context._values)
+        opened = self._for(context)
         old: Handle | None = context._write(
             method, context._link.handle_or_none, map=opened.number, key=opened.values.write_key(key), **params
         )
@@ -159,13 +164,13 @@ class HeapMap(Generic[V]):
 
     def put_all(self, context: Scope | Transaction, entries: Mapping[Any, V | Mapping[str, Any]]) -> None:
         """In a scope each entry is a put of its own, so a failure may be a `PartlyDoneError`."""
-        opened = self._in(context._values)
+        opened = self._for(context)
         keys = list(map(opened.values.write_key, entries))
         context._write("map.putAll", map=opened.number, keys=keys, values=opened.values.write(list(entries.values())))
 
     def expect(self, tx: Transaction, key: Any, handle: Handle | None) -> None:
         """At the commit the key must point to this object, or for None be absent."""
-        opened = self._in(tx._values)
+        opened = self._for(tx)
         tx._call("map.expect", map=opened.number, key=opened.values.write_key(key), handle=tx._optional(handle))
 
     def scan(self, context: Context, keys: Range | None = None, *, limit: int | None = None) -> Iterator[Entry[V]]:
@@ -180,7 +185,7 @@ class HeapMap(Generic[V]):
         return self._search(context, "map.find", keys, index=index, limit=limit)
 
     def _search(self, context: Context, method: str, keys: Range, **params: Any) -> Iterator[Entry[V]]:
-        opened = self._in(context._values)
+        opened = self._for(context)
         bounds = map(opened.values.write_key, (keys.at_least, keys.above, keys.at_most, keys.below))
         params.update(zip(("atLeast", "above", "atMost", "below"), bounds, strict=True))
         first = context._call(method, map=opened.number, prefix=keys.prefix, descending=keys.descending, **params)

@@ -167,6 +167,7 @@ final class CallOnMap {
     }
 
     private void stream(Stream<HeapEntry<Object, Classless>> found) {
+        if (call.whole("limit", 0) < 0) throw new BadArgumentException("a limit cannot be negative");
         ValueWriter writer = work.writer();
         RowPages.pull(
                 call,
