@@ -2,7 +2,6 @@ package io.driftwood.gc;
 
 import static io.driftwood.wire.Invariants.check;
 
-import io.driftwood.heap.Bitmap;
 import io.driftwood.heap.Heap;
 import io.driftwood.wire.Refs;
 import org.jspecify.annotations.Nullable;
@@ -24,8 +23,6 @@ public final class SatbBarrier {
     private final Heap heap;
     private final CycleState state;
     private @Nullable Listener leader;
-    /** Only so that the compiler cannot drop loads that are made to fill the cache. */
-    int fetched;
 
     /** The traces that only a leader runs. */
     public interface Listener {
@@ -56,23 +53,6 @@ public final class SatbBarrier {
     /** Whether either trace must hear of the edges that this object loses. */
     boolean watches(int holder) {
         return isActiveFor(holder) || (leader != null && leader.isTracingLocally());
-    }
-
-    public boolean isOn() {
-        return state.phase().isMarking();
-    }
-
-    /** Brings into the cache what it will need if these holders lose these references. */
-    public void fetch(long[] holders, long[] cuts, int count) {
-        Bitmap finished = state.finished();
-        Bitmap black = state.allocatedBlack();
-        Bitmap roots = state.markRoots();
-        int sum = 0;
-        for (int i = 0; i < count; i++) {
-            int holder = Refs.slot(holders[i]);
-            sum += finished.bit(holder) + black.bit(holder) + roots.bit(Refs.slot(cuts[i]) & -heap.localBit(cuts[i]));
-        }
-        fetched = sum;
     }
 
     /** The object in this slot is about to lose the reference. */

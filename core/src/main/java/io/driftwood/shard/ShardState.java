@@ -84,7 +84,7 @@ final class ShardState implements RootProvider {
                 heap, this, new GcContext(context.loop(), context.routes(), context.settings(), context.turn()));
         mutator = new Mutator(heap, collector, locks, claims);
         sessions = new ClientSessions(heap);
-        prefetcher = new Prefetcher(heap, collector.barrier());
+        prefetcher = new Prefetcher(heap);
         channels = new ChannelQueues(heap, mutator, locks, space);
         forwarders = new Forwarders(heap, collector);
         outgoing = new OutgoingMigrations(heap, collector, mutator, forwarders, this::copiesHaveIds);

@@ -246,7 +246,7 @@ public final class HomeCopies {
     }
 
     /** As {@link #find} for each of the heads, and brings the bundles into the cache. It must not be {@link #isEmpty}. */
-    public void fetch(long[] heads, long[] bundles, int count) {
+    void fetch(long[] heads, long[] bundles, int count) {
         index.enterWaiting();
         index.fetch(heads, count);
         for (int i = 0; i < count; i++) bundles[i] = index.find(heads[i], end);
