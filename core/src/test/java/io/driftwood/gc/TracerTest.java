@@ -1,0 +1,131 @@
+package io.driftwood.gc;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.driftwood.heap.Heap;
+import io.driftwood.platform.Loop;
+import io.driftwood.wire.ObjectLayout;
+import io.driftwood.wire.Refs;
+import io.driftwood.wire.Routes;
+import io.driftwood.wire.Writer;
+import java.util.ArrayDeque;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** G15: what a loan does while the loop goes on. Each object of the first word is a root, and points to one of the second. */
+class TracerTest implements Loop, Tracer.Policy {
+    private final Heap heap = new Heap(1);
+    private final ArrayDeque<Runnable> loans = new ArrayDeque<>();
+    private final TurnBudget turn = new TurnBudget();
+    private final Tracer tracer = new Tracer(
+            heap,
+            this,
+            new GcContext(
+                    this,
+                    new Routes(_ -> {
+                        throw new AssertionError("a tracer sends nothing");
+                    }),
+                    new CollectorSettings(256, 1, 1, 1, 42, 1, 1, 64, 24, 64, 1),
+                    turn),
+            new GcCounters(turn));
+    private long skippedRoots;
+
+    TracerTest() {
+        for (int slot = 0; slot < 128; slot++) heap.create();
+        for (int slot = 0; slot < 64; slot++) {
+            Writer image = new Writer().i64(ObjectLayout.header(0, 1, 0, 0)).i64(heap.refAt(64 + slot));
+            heap.fill(slot, image.array(), 0, image.length());
+        }
+        tracer.begin(null, Tracer.Sieve.KEEPS_NONE);
+        tracer.lendBatchesOf(64);
+        tracer.scan(1000);
+    }
+
+    @AfterEach
+    void close() {
+        heap.close();
+    }
+
+    @Test
+    void itScansObjectsAsTheyAreByThen() {
+        skippedRoots = 1;
+        heap.setRef(1, 0, Refs.NULL);
+        heap.gate.open();
+        loans.remove().run();
+        assertTrue(tracer.takeBack());
+        assertEquals(~3L, tracer.marked().word(1));
+    }
+
+    @Test
+    void theLoopScansWhatItWasShutOutOf() {
+        heap.gate.close();
+        loans.remove().run();
+        assertTrue(tracer.takeBack());
+        assertEquals(0, tracer.marked().word(1));
+        tracer.scan(1000);
+        // However long the gate stays closed for the other thread.
+        heap.gate.close();
+        loans.remove().run();
+        assertTrue(tracer.takeBack());
+        assertEquals(-1, tracer.marked().word(1));
+    }
+
+    @Test
+    void oneOfAnEarlierCycleLeavesTheNextAlone() {
+        tracer.begin(null, Tracer.Sieve.KEEPS_NONE);
+        tracer.scan(9);
+        long marked = tracer.marked().word(1);
+        long scanned = tracer.scannedSoFar().word(0);
+        loans.remove().run();
+        assertFalse(tracer.takeBack());
+        assertEquals(marked, tracer.marked().word(1));
+        assertEquals(0, tracer.scannedSoFar().word(1));
+        assertEquals(scanned, tracer.scannedSoFar().word(0));
+        tracer.scan(1);
+        assertEquals(3, tracer.marked().word(1));
+    }
+
+    @Override
+    public long grey(int word) {
+        return word == 0 ? -1 : 0;
+    }
+
+    @Override
+    public long black(int word) {
+        return 0;
+    }
+
+    @Override
+    public long skipped(int word) {
+        return word == 0 ? skippedRoots : 0;
+    }
+
+    @Override
+    public void remote(long[] refs, int count) {}
+
+    @Override
+    public void offloadSteps(BooleanSupplier step, Runnable then) {
+        loans.add(() -> {
+            for (boolean more = true; more; ) more = step.getAsBoolean();
+            then.run();
+        });
+    }
+
+    @Override
+    public long nanoTime() {
+        return 0;
+    }
+
+    @Override
+    public void schedule(long delayNs, Runnable task) {}
+
+    @Override
+    public RandomGenerator random() {
+        return new SplittableRandom(1);
+    }
+}
