@@ -1,6 +1,5 @@
 package io.driftwood.heap;
 
-import io.driftwood.wire.Bytes;
 import io.driftwood.wire.Reader;
 import java.nio.LongBuffer;
 import java.util.Arrays;
@@ -24,7 +23,6 @@ public final class Bitmap {
 
     /** The array that each chunk may be changed in. If the chunk is another, it has to be copied here first. */
     private long[][] owned = {};
-    long fetched;
 
     /** The bits of a word that come before this one. */
     public static long below(int word, int bit) {
@@ -59,19 +57,6 @@ public final class Bitmap {
     public long word(int index) {
         long[] words = chunk(index >>> CHUNK_BITS);
         return (index & IN_CHUNK) < words.length ? words[index & IN_CHUNK] : 0;
-    }
-
-    /** Brings so many bits into the cache, whose numbers lie in the array. In a loop this short, the misses overlap. */
-    public void fetch(byte[] numbers, int at, int count) {
-        long[][] all = chunks;
-        long sum = 0;
-        for (int i = 0; i < count; i++) {
-            int index = Bytes.i32(numbers, at + Integer.BYTES * i) >>> 6;
-            if (index >>> CHUNK_BITS >= all.length) continue;
-            long[] words = all[index >>> CHUNK_BITS];
-            if ((index & IN_CHUNK) < words.length) sum += words[index & IN_CHUNK];
-        }
-        fetched = sum;
     }
 
     public void setWord(int index, long word) {

@@ -30,7 +30,6 @@ public final class Mutator {
     private final Heap heap;
     private final ShardCollector collector;
     private final UndoLog undo;
-    private final KnownRefs known;
     private final LockTable locks;
     private final ClaimTable claims;
     private long limitBytes;
@@ -57,7 +56,6 @@ public final class Mutator {
         this.claims = claims;
         this.heap = heap;
         this.collector = collector;
-        this.known = new KnownRefs(heap);
         this.undo = new UndoLog(heap);
     }
 
@@ -212,17 +210,8 @@ public final class Mutator {
 
     /** The same for each reference of a valid image. */
     public void checkStorable(byte[] image, int at) {
-        known.forgetIfFreed();
-        for (int field = 0, count = ObjectLayout.refs(Bytes.i64(image, at)); field < count; field++) {
-            long ref = Bytes.i64(image, at + ObjectLayout.refOffset(field));
-            if (!known.has(ref)) known.add(storable(ref));
-        }
-    }
-
-    /** The caller has found that it is {@link #storable}. */
-    public void noteStorable(long ref) {
-        known.forgetIfFreed();
-        known.add(ref);
+        for (int field = 0, count = ObjectLayout.refs(Bytes.i64(image, at)); field < count; field++)
+            storable(Bytes.i64(image, at + ObjectLayout.refOffset(field)));
     }
 
     public static RequestFailure filledAlready(long ref) {
