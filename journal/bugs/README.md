@@ -644,3 +644,4 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [lost-zone-keeps-directory-voter](lost-zone-keeps-directory-voter.md) | the directory kept a dead voter for good | fixed |
 | [view-hangs-up-on-hints](view-hangs-up-on-hints.md) | a view server that had been slow closed its reader's connection | fixed |
 | [view-disk-stays-small](view-disk-stays-small.md) | a view server that restarted on a nearly full disk had little room for good | fixed |
+| [checkpoint-writes-under-a-scan](checkpoint-writes-under-a-scan.md) | the second thread could take a blank's old bytes for an object | fixed |

@@ -37,6 +37,7 @@ final class Cells {
     private static final long INDIRECT = 1L << Refs.GENERATION_BITS;
     private static final long BLANK_HEADER = ObjectLayout.header(ObjectLayout.BLANK, 0, 0, 0);
 
+    private final HeapGate gate;
     private final Words words;
     private final Pages pages;
     private final Bitmap live;
@@ -52,7 +53,8 @@ final class Cells {
     /** Only so that the compiler cannot drop loads that are made to fill the cache. */
     long fetched;
 
-    Cells(Words words, Pages pages, Bitmap live) {
+    Cells(HeapGate gate, Words words, Pages pages, Bitmap live) {
+        this.gate = gate;
         this.words = words;
         this.pages = pages;
         this.live = live;
@@ -314,6 +316,8 @@ final class Cells {
     }
 
     private void writeBlanks(int word, long bits, int generation, int size) {
+        // G15: a checkpoint comes here too. Between a slot's bit and its cell, a scan would read stale bytes.
+        gate.close();
         for (; bits != 0; bits &= bits - 1) {
             long image = place(64 * word + Long.numberOfTrailingZeros(bits), generation, size);
             if (size != NO_ROOM) Memory.putLong(image, BLANK_HEADER);

@@ -1,5 +1,6 @@
 package io.driftwood.heap;
 
+import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 
 /**
@@ -90,10 +91,13 @@ final class Words {
         while (chunks.length << CHUNK_BITS < count) {
             int chunk = chunks.length;
             chunks = Arrays.copyOf(chunks, chunk + 1);
-            origins = Arrays.copyOf(origins, chunk + 1);
             chunks[chunk] = Memory.allocateZeroed(CHUNK_BYTES);
             long aligned = (chunks[chunk] + RECORD_BYTES) & -RECORD_BYTES;
-            origins[chunk] = aligned - ((long) RECORD_BYTES * chunk << CHUNK_BITS);
+            long[] longer = Arrays.copyOf(origins, chunk + 1);
+            longer[chunk] = aligned - ((long) RECORD_BYTES * chunk << CHUNK_BITS);
+            // G15: a scan follows an origin before it asks the gate, so it must never see the array half copied.
+            VarHandle.storeStoreFence();
+            origins = longer;
         }
     }
 

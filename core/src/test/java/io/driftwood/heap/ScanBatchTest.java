@@ -129,6 +129,43 @@ class ScanBatchTest {
         reader.join();
     }
 
+    /** A checkpoint changes no object, but it does write the cells of blanks, which until then hold what was swept from them. */
+    @Test
+    void aCheckpointShutsItOutIfItWritesTheCellsOfBlanks() {
+        int[] slots = {Refs.slot(heap.create(SizeClasses.of(ObjectLayout.fixedBytes(2, 0, 0))))};
+        heap.gate.open();
+        edges.whenAsked = () -> heap.beginSnapshot().write(new Writer(), 1 << 20);
+        assertEquals(ScanBatch.SHUT_OUT, newBatch().copyRefs(slots, 0, 1, edges));
+    }
+
+    @Test
+    void anotherThreadFindsNoEdgesInBlanksDuringCheckpoints() {
+        int sizeClass = SizeClasses.of(ObjectLayout.fixedBytes(2, 0, 0));
+        int[] slots = IntStream.range(0, 64).map(_ -> add(2, 7)).toArray();
+        for (int slot : slots) heap.free(slot);
+        AtomicBoolean isOver = new AtomicBoolean();
+        AtomicLong scans = new AtomicLong();
+        ScanBatch batch = newBatch();
+        CompletableFuture<Void> reader = CompletableFuture.runAsync(
+                () -> {
+                    for (int i = 0; !isOver.get(); i = (i + 1) % slots.length) {
+                        int count = batch.copyRefs(slots, i, 1, edges);
+                        assertTrue(count <= 0, "a blank had the edges of a swept object");
+                        if (count == 0) scans.incrementAndGet();
+                    }
+                },
+                task -> new Thread(task).start());
+        for (int round = 0; !reader.isDone() && (round < 50_000 || scans.get() < 1000); round++) {
+            heap.leaseSlots(sizeClass, 64);
+            heap.gate.open();
+            heap.beginSnapshot().write(new Writer(), 1 << 20);
+            for (int slot : slots) replace(slot, 2, 7, 0);
+            for (int slot : slots) heap.free(slot);
+        }
+        isOver.set(true);
+        reader.join();
+    }
+
     private ScanBatch newBatch() {
         return new ScanBatch(heap, 64, MAX_REFS, _ -> 0);
     }
