@@ -1,6 +1,7 @@
 package io.driftwood.server;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.driftwood.platform.Actor;
 import io.driftwood.platform.Link;
@@ -9,7 +10,9 @@ import io.driftwood.transport.Credentials;
 import io.driftwood.transport.EventLoop;
 import io.driftwood.wire.Reader;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.Security;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +23,8 @@ import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Frames over real TLS, between a program's engine and a node's. */
 class TlsStreamTest {
@@ -50,6 +55,33 @@ class TlsStreamTest {
     /** A node reads every connection into the same buffer, and most reads end within a record. */
     @Test
     void framesOfAnySizeComeBackUnchangedToEachOfSeveralPrograms(@TempDir Path directory) throws IOException {
+        echoToSeveralPrograms(directory);
+    }
+
+    /** The JDK changes its keys after 137 GB, and reads that limit only once. So this takes a JVM of its own. */
+    @ParameterizedTest(name = "the node without BoringSSL: {0}")
+    @ValueSource(booleans = {false, true})
+    void andWhileKeysKeepChanging(boolean hasNoBoringSsl, @TempDir Path directory) throws Exception {
+        Path output = directory.resolve("output");
+        Process process = new ProcessBuilder(
+                        ProcessHandle.current().info().command().orElseThrow(),
+                        "-Dio.netty.handler.ssl.noOpenSsl=" + hasNoBoringSsl,
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        TlsStreamTest.class.getName(),
+                        directory.resolve("certificates").toString())
+                .redirectErrorStream(true)
+                .redirectOutput(output.toFile())
+                .start();
+        assertEquals(0, process.waitFor(), Files.readString(output));
+    }
+
+    static void main(String[] arguments) throws IOException {
+        Security.setProperty("jdk.tls.keyLimits", "AES/GCM/NoPadding KeyUpdate 2^16");
+        echoToSeveralPrograms(Path.of(arguments[0]));
+    }
+
+    private static void echoToSeveralPrograms(Path directory) throws IOException {
         Certificates.make(directory, Duration.ofDays(1));
         try (var node = EventLoop.forNode(
                 new Address("127.0.0.1", 0), "node:1", Credentials.ofNode(directory.resolve("node")))) {

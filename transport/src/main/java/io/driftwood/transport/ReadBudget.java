@@ -6,6 +6,7 @@ import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
 import io.netty.channel.RecvByteBufAllocator;
 import io.netty.util.UncheckedBooleanSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the input of a turn: one read from each socket, and only small ones once the turn has had its fill. A crowd of
@@ -41,6 +42,7 @@ final class ReadBudget {
     }
 
     private ByteBuf shared;
+    private @Nullable ByteBuf plaintext;
     private long nodesBytes;
     private long clientsBytes;
     private long lastClientsBytes;
@@ -91,6 +93,13 @@ final class ReadBudget {
 
     void close() {
         shared.release();
+        if (plaintext != null) plaintext.release();
+    }
+
+    /** Where TLS puts what it makes of any one read. It is empty, and stays ours. */
+    ByteBuf plaintext() {
+        if (plaintext == null) plaintext = shared.alloc().directBuffer(READ_BYTES);
+        return plaintext.clear();
     }
 
     /** All connections read into one buffer. TLS keeps what it has been given while a task of its handshake runs, and then we take another. */

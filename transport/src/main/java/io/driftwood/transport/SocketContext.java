@@ -31,7 +31,8 @@ final class SocketContext {
     final Traffic.TrafficCounters counters = new Traffic.TrafficCounters();
     final DeferredSocketOps deferred = new DeferredSocketOps(System::nanoTime);
     final ReadBudget reads = new ReadBudget(POOL);
-    final SendChunks chunks = new SendChunks(POOL);
+    final SendChunks chunks = new SendChunks(POOL, SendChunks.FRAMES_BYTES);
+    final SendChunks records = new SendChunks(POOL, TlsRecords.CHUNK_BYTES);
     final byte[] scratch = new byte[ReadBudget.READ_BYTES];
     final Reader reader = new Reader();
     /** For the arithmetic of TLS handshakes, and for reading a token again. A link has at most one task here, and {@link Admission} bounds the rest. */
@@ -97,5 +98,6 @@ final class SocketContext {
         names.close();
         reads.close();
         chunks.close();
+        records.close();
     }
 }

@@ -273,6 +273,8 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements FrameD
         if (closed) return;
         if (handshake != null) channel.pipeline().remove(handshake);
         endHandshake();
+        TlsHandler tls = channel.pipeline().get(TlsHandler.class);
+        if (tls != null) tls.opened(channel.pipeline().context(tls));
         sockets.admission.opened();
         Account input = context.memory.open(opened.role() == Link.Role.NODE ? Use.NODE_INPUT : Use.CLIENT_INPUT);
         decoder.chargeTo(new BufferCharge(input, opened.role()));

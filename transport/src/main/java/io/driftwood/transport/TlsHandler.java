@@ -1,16 +1,16 @@
 package io.driftwood.transport;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPromise;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
-import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Netty's, except that it is given only whole records. So it keeps no part of the buffer that a read was made into, which all of a
- * loop's connections can then share, and between reads a connection holds no more than one record (M1).
+ * loop's connections can then share, and between reads a connection holds no more than one record (M1). It sees to the
+ * handshake, the hellos and the close, and {@link TlsRecords} to all that comes between.
  */
 final class TlsHandler extends SslHandler {
     private static final int HEADER_BYTES = 5;
@@ -22,10 +22,47 @@ final class TlsHandler extends SslHandler {
     /** The beginning of a record whose rest has yet to be read. */
     private @Nullable ByteBuf partial;
 
-    TlsHandler(SslContext tls, ByteBufAllocator allocator, Executor helpers) {
-        super(tls.newEngine(allocator), helpers);
+    private final SocketContext shared;
+
+    /** Null until the connection is open. */
+    private @Nullable TlsRecords records;
+
+    private boolean hasUnflushedRecords;
+
+    TlsHandler(SslContext tls, SocketContext shared) {
+        super(tls.newEngine(shared.allocator), shared.handshakes);
+        this.shared = shared;
         setHandshakeTimeoutMillis(0); // TcpConnection.sweep has the deadline
         setCloseNotifyFlushTimeoutMillis(100);
+    }
+
+    /** The hellos have been exchanged. */
+    void opened(ChannelHandlerContext context) {
+        records = new TlsRecords(engine(), context, shared);
+    }
+
+    @Override
+    public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) throws Exception {
+        if (records == null) {
+            super.write(context, message, promise);
+            return;
+        }
+        ByteBuf frames = (ByteBuf) message;
+        hasUnflushedRecords = true;
+        try {
+            records.encrypt(frames.internalNioBuffer(frames.readerIndex(), frames.readableBytes()));
+            promise.trySuccess();
+        } finally {
+            frames.release();
+        }
+    }
+
+    @Override
+    public void flush(ChannelHandlerContext context) throws Exception {
+        boolean isOurs = hasUnflushedRecords;
+        hasUnflushedRecords = false;
+        if (isOurs) context.flush();
+        else super.flush(context);
     }
 
     @Override
@@ -36,7 +73,7 @@ final class TlsHandler extends SslHandler {
             if (!read.isReadable()) super.channelRead(context, read.retain());
             while (read.isReadable() && !context.isRemoved()) {
                 int wholeBytes = partial == null ? wholeRecordBytes(read) : 0;
-                if (wholeBytes > 0) super.channelRead(context, read.readRetainedSlice(wholeBytes));
+                if (wholeBytes > 0) take(context, read, wholeBytes);
                 else gather(context, read);
             }
         } finally {
@@ -53,7 +90,17 @@ final class TlsHandler extends SslHandler {
         record.writeBytes(read, Math.min(read.readableBytes(), wanted - record.readableBytes()));
         if (record.readableBytes() < recordBytes(record, 0)) return;
         partial = null;
-        super.channelRead(context, record);
+        try {
+            take(context, record, record.readableBytes());
+        } finally {
+            record.release();
+        }
+    }
+
+    private void take(ChannelHandlerContext context, ByteBuf whole, int bytes) throws Exception {
+        // Netty may still have some that came during a task of the handshake.
+        if (records == null || actualReadableBytes() > 0) super.channelRead(context, whole.readRetainedSlice(bytes));
+        else records.decrypt(whole, bytes);
     }
 
     private static int wholeRecordBytes(ByteBuf read) {
