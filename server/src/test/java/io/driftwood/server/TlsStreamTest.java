@@ -77,7 +77,7 @@ class TlsStreamTest {
     }
 
     static void main(String[] arguments) throws IOException {
-        Security.setProperty("jdk.tls.keyLimits", "AES/GCM/NoPadding KeyUpdate 2^16");
+        Security.setProperty("jdk.tls.keyLimits", "AES/GCM/NoPadding KeyUpdate 2^20");
         echoToSeveralPrograms(Path.of(arguments[0]));
     }
 

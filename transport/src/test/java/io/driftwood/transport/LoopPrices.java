@@ -5,6 +5,7 @@ import io.driftwood.platform.Link;
 import io.driftwood.wire.Reader;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 
@@ -13,10 +14,10 @@ import java.util.concurrent.CompletableFuture;
  * journal/simulated-latency.md says how to run it.
  *
  * <p>A program sends one frame on each of its links, a node returns them, and then both sleep. With one link each packet has a
- * wake-up to itself, and with many they share one. The difference is the price of waking.
+ * wake-up to itself, and with many they share one. The difference is the price of waking. The large frames are like those
+ * of a small cluster at its limit.
  */
 final class LoopPrices {
-    private static final byte[] FRAME = new byte[300];
     private static final long GAP_PER_LINK_NS = 100_000;
 
     private LoopPrices() {}
@@ -35,6 +36,8 @@ final class LoopPrices {
             return false;
         }
     }
+
+    private record Load(int links, int frameBytes) {}
 
     private record Reading(long cpuNs, Traffic traffic) {
         static Reading of(EventLoop loop) {
@@ -58,39 +61,41 @@ final class LoopPrices {
     /** The argument is a directory that {@code driftwood certs} has made. */
     public static void main(String[] arguments) throws InterruptedException {
         Path certificates = Path.of(arguments[0]);
-        for (int links : new int[] {64, 1, 64, 1}) {
-            measure("plain", links, Credentials.NONE, Credentials.NONE);
+        Load many = new Load(64, 300);
+        for (Load load : List.of(many, many, new Load(1, 300), new Load(8, 40_000))) {
+            measure("plain", load, Credentials.NONE, Credentials.NONE);
             measure(
                     "TLS",
-                    links,
+                    load,
                     Credentials.ofNode(certificates.resolve("node")),
                     Credentials.ofToken(certificates.resolve("program")));
         }
     }
 
-    private static void measure(String name, int links, Credentials ofNode, Credentials ofProgram)
+    private static void measure(String name, Load load, Credentials ofNode, Credentials ofProgram)
             throws InterruptedException {
         try (EventLoop node = EventLoop.forNode(Address.parse("0.0.0.0:0"), "127.0.0.1:1", ofNode);
                 EventLoop program = EventLoop.forClient("program", Link.Role.PROGRAM, ofProgram)) {
             node.start(() -> new Peer(true));
             program.start(() -> new Peer(false));
-            program.execute(() -> sendForEver(program, links, node.port()));
+            program.execute(() -> sendForEver(program, load.links, new byte[load.frameBytes], node.port()));
             Thread.sleep(3000);
             Reading nodeBefore = Reading.of(node);
             Reading programBefore = Reading.of(program);
             Thread.sleep(2000);
             System.out.printf(
-                    "%-5s %2d links, for a packet each way: the node %s, the program %s%n",
+                    "%-5s %2d links, for %5d bytes each way: the node %s, the program %s%n",
                     name,
-                    links,
+                    load.links,
+                    load.frameBytes,
                     Reading.of(node).since(nodeBefore),
                     Reading.of(program).since(programBefore));
         }
     }
 
-    private static void sendForEver(EventLoop program, int links, int port) {
+    private static void sendForEver(EventLoop program, int links, byte[] frame, int port) {
         for (int i = 1; i <= links; i++)
-            program.link("127.0.0." + i + ":" + port).send(FRAME, 0, FRAME.length);
-        program.schedule(links * GAP_PER_LINK_NS, () -> sendForEver(program, links, port));
+            program.link("127.0.0." + i + ":" + port).send(frame, 0, frame.length);
+        program.schedule(links * GAP_PER_LINK_NS, () -> sendForEver(program, links, frame, port));
     }
 }
