@@ -146,7 +146,8 @@ public final class GcCoordinator {
 
     /** Q8. One that the boundary lacks stays out, or to wait for it would make all that is young old. */
     private boolean isLeftOut(int shard) {
-        return tracker.isShardAbsent(shard) && (boundary.lacksShard(shard) || !patience.waitsFor(shard));
+        long cycleNs = cycle == null ? 0 : loop.nanoTime() - begunAtNs;
+        return tracker.isShardAbsent(shard) && (boundary.lacksShard(shard) || !patience.waitsFor(shard, cycleNs));
     }
 
     private boolean isProgramAbsent(int program) {

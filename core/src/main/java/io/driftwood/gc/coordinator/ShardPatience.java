@@ -7,7 +7,7 @@ import java.util.TreeSet;
 /**
  * Q8: for how long cycles wait for a silent shard, before they go on without it. To go on loses the mark so far, and all that is
  * old stays. That pays in one long outage. But where short ones follow each other, no boundary lasts and no cycle ends. So the
- * patience is learnt from the outages that have lately ended, and there is none for the first.
+ * patience is learnt from the outages that have lately ended. A cycle also waits for as long as it had run, which is what it would lose.
  *
  * <p>No rule of safety depends on it. A cycle that waits still needs every answer, and one that stops waiting is abandoned (G7).
  */
@@ -57,8 +57,11 @@ final class ShardPatience {
         if (!hasRoom && !wasDeniedInVain) denied.addAll(silences.keySet());
     }
 
-    boolean waitsFor(int shard) {
-        return absent.getOrDefault(shard, 0L) < patienceNs() && !denied.contains(shard);
+    /** @param cycleNs the age of the cycle that is under way, or 0 */
+    boolean waitsFor(int shard, long cycleNs) {
+        long silenceNs = absent.getOrDefault(shard, 0L);
+        long spentNs = Math.min(maxNs, cycleNs - silenceNs);
+        return silenceNs < Math.max(patienceNs(), spentNs) && !denied.contains(shard);
     }
 
     private long patienceNs() {

@@ -141,6 +141,20 @@ class GcCoordinatorTest implements DirectoryView {
     }
 
     @Test
+    void aLongMarkWaitsOutEvenTheFirstOutageForAsLongAsItHadRun() {
+        programs = ExpiredPrograms.NONE;
+        hasSecondShard = true;
+        while (!coordinator.status().phase().equals("MARK")) run(1);
+        long marking = cycle;
+        run(30);
+        isShardSilent = true;
+        run(25);
+        assertEquals(marking, cycle);
+        run(25);
+        assertTrue(cycle > marking);
+    }
+
+    @Test
     void aShardThatGivesUpIsNoticedWhileOnlyTheActiveOnesAreAsked() {
         programs = ExpiredPrograms.NONE;
         hasSecondShard = true;

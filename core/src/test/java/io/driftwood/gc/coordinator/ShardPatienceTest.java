@@ -19,6 +19,15 @@ class ShardPatienceTest {
     }
 
     @Test
+    void exceptByACycleThatHadRunForLongerWhileThereIsRoom() {
+        patience.observe(Map.of(1, 20 * SECOND), true, 0);
+        assertTrue(patience.waitsFor(1, 41 * SECOND));
+        assertFalse(patience.waitsFor(1, 39 * SECOND));
+        patience.observe(Map.of(1, 20 * SECOND), false, 0);
+        assertFalse(patience.waitsFor(1, 41 * SECOND));
+    }
+
+    @Test
     void theNextIsForTwiceAsLongAsThatLasted() {
         outageOf(10);
         assertTrue(waitsAfter(19, true));
@@ -71,6 +80,6 @@ class ShardPatienceTest {
 
     private boolean waitsAfter(int seconds, boolean hasRoom) {
         patience.observe(Map.of(1, seconds * SECOND), hasRoom, 0);
-        return patience.waitsFor(1);
+        return patience.waitsFor(1, 0);
     }
 }
