@@ -93,9 +93,14 @@ final class PacketBudget {
         return paidToNs - nowNs;
     }
 
-    /** A process that has been quiet has saved up for a burst, so a light load never waits. */
-    void spend(long nowNs) {
+    /**
+     * A process that has been quiet has saved up for a burst, so a light load never waits.
+     *
+     * @param wantedSinceNs since when some link has been waiting. None of that time is lost, or a loop whose turns are few would send
+     *     only one burst in each, and its line would take seconds
+     */
+    void spend(long wantedSinceNs, long nowNs) {
         long queueingNs = queueingNs(nowNs);
-        paidToNs = nowNs + Math.max(paidToNs - nowNs, -queueingNs) + queueingNs / QUEUED_PACKETS;
+        paidToNs = wantedSinceNs + Math.max(paidToNs - wantedSinceNs, -queueingNs) + queueingNs / QUEUED_PACKETS;
     }
 }

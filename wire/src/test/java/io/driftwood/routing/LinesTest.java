@@ -55,6 +55,13 @@ class LinesTest implements Loop, Network {
     }
 
     @Test
+    void aLoopThatTakesFewTurnsHasItsWholeBudgetAndNoMore() {
+        List<Neighbor> background = neighbors("background", 400);
+        for (int turn = 0; turn < 40; turn++, nowNs += 24 * MS) keepBusy(List.of(), background, 1);
+        assertEquals(4000.0, (double) router.meter().backgroundWaits.count(), 200.0);
+    }
+
+    @Test
     void aLinkThatWaitedForNoTurnIsSoonSilent() {
         Neighbor link = pingedAfter(0);
         run(55);
