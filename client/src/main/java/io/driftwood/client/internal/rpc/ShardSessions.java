@@ -24,6 +24,11 @@ public final class ShardSessions {
     private static final long MIN_SLOW_NS = 250 * MS;
 
     private static final long TICK_NS = 10 * MS;
+
+    /** A tick visits every session that has work, so among hundreds they come less often. */
+    private static final long TICK_NS_PER_SESSION = MS / 8;
+
+    private static final long MAX_TICK_NS = 50 * MS;
     private static final int MIN_SHARE_BYTES = 256 << 10;
     private static final long LONG_TURN_NS = 30 * MS;
 
@@ -272,6 +277,6 @@ public final class ShardSessions {
         watched.subList(kept, watched.size()).clear();
         shedder.review(census, loop.now());
         ticking = kept > 0;
-        if (ticking) loop.after(TICK_NS, this::tick);
+        if (ticking) loop.after(Math.min(MAX_TICK_NS, Math.max(TICK_NS, kept * TICK_NS_PER_SESSION)), this::tick);
     }
 }
