@@ -14,3 +14,8 @@ The coordinator logs whom each stage of a cycle waits for. If the quiet stretch 
 
 It too is written first. The first run was stopped at 96% of the rate, and three causes were mended. **Is the whole rate now done, and what do the faults cost?** Its machines were short of cores, since the network's tunnel takes over one of each machine's three.
 So these have four, which with two nodes on each is what the target assumes. A few nodes and planners are profiled, because a replan cost them over five times what it does among four nodes.
+
+## The third question
+
+It too is written first. In the second run the misses were on machines whose hosts took over half of their time, and their nodes waited up to 3 s in line for a packet. That [has been mended](slow-machines-routes.md), and a cycle now waits for a silent shard.
+**Is the whole rate done for ten cycles, and is the audit right after the faults?** The machines are as in the second run.
