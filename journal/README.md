@@ -17,6 +17,7 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | [Churn](churn.md) | Log a mark's progress and its result, and let one full cycle wait for programs that keep dying | A scale model's heap was full in 258 s, and now lasts half an hour |
 | [A cheaper mark](cheap-marks.md) | Trace in the order of slots, and take arriving marks by slot | 56 ns an object, against about 110. Letting the loop sleep in a trace gained nothing |
 | [The mark off the loop](lent-marks.md) | The loop copies edges, and lends them with the mark bits to the second thread | The loop does about half of the mark's work. The disk's stalls hid what that does for the tail |
+| [Scanning on the second thread](scanning-off-the-loop.md) | A loan reads the heap itself, behind a sequence lock. With a table of where the nodes' time goes | Tracing takes 0.26 µs a replan of the loop, from 0.8. The nodes' total did not fall |
 | [Waiting cycles](waiting-cycles.md) | Wait for a silent shard where outages come and go, and end a mark across changes of leader | 3 to 9 full cycles in 400 s, against none. The fullest shard was 78 to 99%, so the target of 85 is missed |
 | [The ration of short batches](rationed-marks.md) | 2,000 a second from each leader, in a cluster of any size | An idle cycle on 1,000 simulated nodes takes 0.9 s, against 10 |
 | [Gathered reports](gathered-reports.md) | In a large cluster one shard of each group logs a program's marks for the rest, and the coordinator names the leaders' terms | Reports' packets fall from 1.6 for a replan to 0.12, simulated |
@@ -42,6 +43,7 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | [Deliveries wait for an entry](riding-deliveries.md) | New objects wait up to 2 ms at their destination, and decisions go at once | 16.5 packets for a replan among 40 simulated nodes, from 18.4 |
 | [Finding what has just been posted](finding-posts.md) | An index that seldom forgets, and pipelined deliveries | Retries went from 0.4 ms of a replan's mean time to none, at 340,000 a second |
 | [Reading a plan in one request](home-copies.md) | The home keeps copies of the immutable objects that it has posted | 1.3 requests for a read, where there were 2.1. The median fell by a fifth |
+| [Bundles](bundles.md) | Keep a commit's immutable objects side by side, in place of the last ones | A read takes 1.75 µs, from 2.45. Three more tries at cheaper applying lost |
 | [Waiting for a lock](lock-wakes.md) | The leader wakes whoever it has turned down, and a single attempt's commit loses at once | A booking replan's p99 is about halved |
 | [Transactions that keep losing](contention.md) | After four conflicts, queue for the objects | 14 of 15 long transactions were refused, and now none. One hot object does 41% fewer |
 | [Seeing contention and memory](seeing-inside.md) | Shards name conflicts, programs count attempts, and leaders sample only when asked | One program's callers lost half of their attempts, and the shard saw no conflict |
