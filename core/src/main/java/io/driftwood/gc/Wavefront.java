@@ -191,23 +191,28 @@ final class Wavefront implements ScanBatch.Destination {
         if (leaving.length < remoteCount + kept) leaving = Arrays.copyOf(leaving, 2 * remoteCount + kept);
         System.arraycopy(remotes, 0, leaving, remoteCount, kept);
         remoteCount += kept;
-        int whites = 0;
-        for (int i = 0; i < localCount; i++) {
-            long ref = locals[i];
-            locals[whites] = ref;
-            whites += 1 - marked.bit(Refs.slot(ref));
-        }
-        for (int i = 0; i < whites; i++) if (exists == null || exists.test(locals[i])) reach(Refs.slot(locals[i]));
+        reachWhites(localCount, exists);
         followedEdges += count;
         if (followedEdges < edgeCount) return true;
         edgeCount = followedEdges = 0;
         return false;
     }
 
+    private void reachWhites(int count, @Nullable LongPredicate exists) {
+        int whites = 0;
+        for (int i = 0; i < count; i++) {
+            long ref = locals[i];
+            locals[whites] = ref;
+            whites += 1 - marked.bit(Refs.slot(ref));
+        }
+        for (int i = 0; i < whites; i++) if (exists == null || exists.test(locals[i])) reach(Refs.slot(locals[i]));
+    }
+
     /** Takes up to so many of the shades, and returns how many that was. */
     int takeShades(int most) {
-        int count = Math.min(most, shades.size());
-        for (int i = 0; i < count; i++) shade(shades.removeAt(shades.size() - 1));
+        int count = Math.min(Math.min(most, MAX_STEP), shades.size());
+        for (int i = 0; i < count; i++) locals[i] = Refs.of(shard, shades.popInt(), 0);
+        reachWhites(count, null);
         return count;
     }
 

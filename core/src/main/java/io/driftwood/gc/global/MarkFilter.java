@@ -12,7 +12,7 @@ import java.util.BitSet;
  */
 final class MarkFilter implements Tracer.Sieve {
     private final long[] pairs;
-    private BitSet shards = new BitSet();
+    private long[] shards = {};
 
     /** Only so that the compiler cannot drop the loads that {@link #sift} makes. */
     long fetched;
@@ -33,7 +33,8 @@ final class MarkFilter implements Tracer.Sieve {
     }
 
     boolean passes(long ref) {
-        return shards.get(Refs.shard(ref)) && !isRepeat(ref);
+        int shard = Refs.shard(ref);
+        return shard >>> 6 < shards.length && (shards[shard >>> 6] & (1L << shard)) != 0 && !isRepeat(ref);
     }
 
     private boolean isRepeat(long ref) {
@@ -52,7 +53,7 @@ final class MarkFilter implements Tracer.Sieve {
 
     /** Forgets all marks. From now on it passes only those for these shards, which must not change. */
     void reset(BitSet present) {
-        shards = present;
+        shards = present.toLongArray();
         Arrays.fill(pairs, Refs.NULL);
     }
 }
