@@ -33,6 +33,8 @@ final class Wavefront implements ScanBatch.Destination {
     /** The word at which the search for grey objects goes on, or {@link GreyWords#NONE} if there are none. */
     private int cursor = GreyWords.NONE;
 
+    private int lastPickedWord;
+
     /** How many words the heap had at the start. Any later one has only new objects. */
     int words;
 
@@ -75,6 +77,7 @@ final class Wavefront implements ScanBatch.Destination {
         words = heapWords;
         sieve = remoteSieve;
         cursor = 0;
+        lastPickedWord = 0;
         picked = narrow = copied = followed = 0;
         edgeCount = remoteCount = followedEdges = 0;
         shades.clear();
@@ -124,6 +127,7 @@ final class Wavefront implements ScanBatch.Destination {
                 batch[count++] = 64 * word + Long.numberOfTrailingZeros(left);
             scanned.setAll(word, grey & ~left);
             if (left == 0) greyWords.remove(word);
+            lastPickedWord = word;
         }
         picked = narrow = count;
         copied = followed = 0;
@@ -219,8 +223,8 @@ final class Wavefront implements ScanBatch.Destination {
     /** The edges of all that has been copied have been followed, but perhaps for the last object, which is wide. */
     void endFollowing(boolean isInWide) {
         followed = isInWide ? copied - 1 : copied;
-        // The cursor is left at the start of the batch, since most objects lie beside those that point to them.
-        cursor = greyWords.next(picked == 0 ? 0 : batch[0] >>> 6);
+        // The cursor goes on, so that what is behind it gathers. To go back would find few objects in each word and line.
+        cursor = greyWords.next(lastPickedWord);
     }
 
     /** Lets go of the room that a rare, large loan took. Nothing may be grey. */
