@@ -223,7 +223,8 @@ final class Wavefront implements ScanBatch.Destination {
     /** The edges of all that has been copied have been followed, but perhaps for the last object, which is wide. */
     void endFollowing(boolean isInWide) {
         followed = isInWide ? copied - 1 : copied;
-        // The cursor goes on, so that what is behind it gathers. To go back would find few objects in each word and line.
+        // The cursor goes on, so that what is behind it gathers. To go back would find few objects in each word and
+        // line.
         cursor = greyWords.next(lastPickedWord);
     }
 

@@ -78,16 +78,15 @@ class TracerTest implements Loop, Tracer.Policy {
     @Test
     void oneOfAnEarlierCycleLeavesTheNextAlone() {
         tracer.begin(null, Tracer.Sieve.KEEPS_NONE);
-        tracer.scan(9);
-        long marked = tracer.marked().word(1);
-        long scanned = tracer.scannedSoFar().word(0);
+        tracer.lendBatchesOf(64);
+        tracer.scan(1000);
         loans.remove().run();
         assertFalse(tracer.takeBack());
-        assertEquals(marked, tracer.marked().word(1));
-        assertEquals(0, tracer.scannedSoFar().word(1));
-        assertEquals(scanned, tracer.scannedSoFar().word(0));
-        tracer.scan(1);
-        assertEquals(3, tracer.marked().word(1));
+        // So whatever is marked in the second word is the earlier one's work.
+        skippedRoots = -1;
+        loans.remove().run();
+        assertTrue(tracer.takeBack());
+        assertEquals(0, tracer.marked().word(1));
     }
 
     @Override

@@ -123,7 +123,7 @@ class BundlesTest {
         rig.setRoot(holder);
         store(local(), remote(), remote(), remote(), remote());
         // Until it has been read, a bundle is not replaced.
-        follow(holder, chain(1));
+        follow(holder, chain(2));
         long[] parts = {local(), local(), hasPost ? remote() : local()};
         pair(parts[1], parts[2]);
         objects.put(parts[0], new long[] {parts[1]});
