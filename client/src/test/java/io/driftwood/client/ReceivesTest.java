@@ -12,13 +12,16 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.client.Stage.Sent;
+import io.driftwood.wire.Bytes;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.message.LeaveMessage;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** T2: a message is acknowledged only if a caller has it, and released otherwise. */
@@ -34,6 +37,40 @@ class ReceivesTest extends ChannelCase {
         stage.reply(expect("LEASE"), leased(2));
         assertEquals(2, numberOf(receive));
         expect("ACKNOWLEDGE 2");
+    }
+
+    @Test
+    void manyReceivesShareARequestAndAreServedInOrder() {
+        var receives = Stream.generate(this::receive).limit(34).toList();
+        stage.reply(expect("LEASE", "LEASE"), EMPTY, EMPTY);
+        stage.deliver(1, frame(MessageType.WAKE, 1).i64(channel.id()));
+        Sent shared = expect("LEASE", "LEASE");
+        assertEquals(
+                List.of(4, 3),
+                shared.requests().stream().map(ReceivesTest::mostIn).toList());
+        stage.reply(shared, leased(2, 3, 4, 5), leased(6));
+        assertEquals(
+                List.of(2, 3, 4, 5, 6),
+                receives.stream().limit(5).map(ChannelCase::numberOf).toList());
+        assertTrue(receives.stream().skip(5).noneMatch(CompletableFuture::isDone));
+    }
+
+    @Test
+    void whatASharedRequestBringsForCallsThatHaveGoneIsReleased() {
+        var receives = Stream.generate(this::receive).limit(34).toList();
+        stage.reply(expect("LEASE", "LEASE"), EMPTY, EMPTY);
+        stage.deliver(1, frame(MessageType.WAKE, 1).i64(channel.id()));
+        Sent shared = expect("LEASE", "LEASE");
+        receives.stream().skip(1).forEach(receive -> receive.cancel(false));
+        stage.reply(shared, leased(2, 3, 4), leased(5));
+        assertEquals(2, numberOf(receives.get(0)));
+        assertEquals(
+                Set.of("ACKNOWLEDGE 2", "RELEASE 3", "RELEASE 4", "RELEASE 5"),
+                Set.copyOf(told(stage.one(MessageType.WRITE))));
+    }
+
+    private static int mostIn(byte[] lease) {
+        return Bytes.u16(lease, 1 + Long.BYTES);
     }
 
     @Test

@@ -27,6 +27,13 @@ final class ChannelReceiver {
     private static final long LIVELY_NS = 10 * MS;
     private static final int MAX_WIDTH = 1024;
     private static final int NARROW = 16;
+
+    /** A request is for one part in so many of the calls that have none yet, which leaves some for the requests of later turns. */
+    private static final int PARTS_OF_CALLS = 8;
+
+    /** A shorter answer than was asked for has emptied the channel, unless it has so much that it may have been cut short. */
+    private static final int LONG_ANSWER_BYTES = 4 << 10;
+
     private static final int MAX_WAITERS = Limit.WAITING_RECEIVES.max();
     private static final CallFailure SCOPE_CLOSED =
             new CallFailure(CallFailure.Kind.CLOSED, "the scope closed while it waited for a message");
@@ -40,10 +47,13 @@ final class ChannelReceiver {
     private final RootSet holdsChannel = new RootSet();
     private List<Waiter> waiters = new ArrayList<>();
 
-    /** Those in flight, in the order of their numbers. They serve as many waiters at the head of the queue. */
+    /** Those in flight, in the order of their numbers. */
     private final ArrayDeque<LeaseRequest> requests = new ArrayDeque<>();
 
-    /** How many requests may be in flight. It grows while they find messages. */
+    /** How many waiters they are for, at the head of the queue. */
+    private int covered;
+
+    /** How many requests may be in flight. It grows while they leave messages behind. */
     private int width = 2;
 
     private long lastRequest;
@@ -126,9 +136,8 @@ final class ChannelReceiver {
      */
     boolean leaseAlong() {
         lively = loop.now() - lastMessageNs < LIVELY_NS;
-        if (!lively || !session.hasQueuedWrites()) return lively;
-        for (int left = width / 2; left > 0 && mayAsk(); left--) ask();
-        return true;
+        if (lively && session.hasQueuedWrites() && mayAsk()) ask();
+        return lively;
     }
 
     /** A call takes only what was leased after it began. Otherwise a message that is no repeat could seem to come out of order. */
@@ -167,14 +176,20 @@ final class ChannelReceiver {
     /** Whether some call that still waits has no request in flight for it. */
     private boolean mayAsk() {
         if (table.isOvertaking(terms.channel()) || table.held.unread.hasUsedItsShare(terms.channel())) return false;
-        while (waiters.size() > requests.size() && isGone(waiters.get(requests.size())))
-            waiters.remove(requests.size());
-        return waiters.size() > requests.size();
+        while (waiters.size() > covered && isGone(waiters.get(covered))) waiters.remove(covered);
+        return waiters.size() > covered;
     }
 
     private void ask() {
-        LeaseRequest request = new LeaseRequest();
+        int most = Math.min((waiters.size() - covered) / PARTS_OF_CALLS, Limit.LEASE_BATCH.max() / terms.most());
+        int calls = 1;
+        while (calls < most && covered + calls < waiters.size()) {
+            if (isGone(waiters.get(covered + calls))) waiters.remove(covered + calls);
+            else calls++;
+        }
+        LeaseRequest request = new LeaseRequest(calls);
         requests.add(request);
+        covered += calls;
         // Any request may serve the oldest call, so none may outlast that one's deadline.
         Waiter oldest = waiters.get(0);
         dispatcher.submit(request, loop.now() + Math.min(0, oldest.untilNs - loop.now()) + oldest.timeoutNs);
@@ -182,8 +197,8 @@ final class ChannelReceiver {
 
     /** Takes back those that no call waits for, and that have yet to leave. */
     private void recallRequests() {
-        while (requests.size() > waiters.size() && dispatcher.recall(requests.getLast(), session))
-            requests.removeLast();
+        while (covered > waiters.size() && dispatcher.recall(requests.getLast(), session))
+            covered -= requests.removeLast().calls;
     }
 
     private void watch() {
@@ -217,7 +232,7 @@ final class ChannelReceiver {
             long lateNs = waiter.untilNs + waiter.timeoutNs;
             boolean isLate = loop.now() - lateNs >= 0;
             // It waits for a request that is in flight for it, whose message would otherwise go back as a repeat.
-            boolean isCovered = waiters.size() < requests.size() && !isLate;
+            boolean isCovered = waiters.size() < covered && !isLate;
             if (timeIsUp && !isCovered) {
                 if (lastEmptyRequest > waiter.afterRequest) waiter.caller.take(List.of());
                 else if (refusal != null || isLate)
@@ -243,21 +258,30 @@ final class ChannelReceiver {
     private final class LeaseRequest extends Request {
         private final long number = ++lastRequest;
 
-        LeaseRequest() {
+        private final int calls;
+
+        LeaseRequest(int calls) {
             super(19);
+            this.calls = calls;
             op(Op.LEASE);
             ref(terms.channel(), Use.TARGET);
-            ops.u16(terms.most()).i64(terms.leaseMs());
+            ops.u16(calls * terms.most()).i64(terms.leaseMs());
         }
 
         @Override
         protected void onReply(Reader in) {
+            boolean isLong = in.remaining() > LONG_ANSWER_BYTES;
             List<HeldMessage> messages = in.list(each -> HeldMessage.read(terms, each));
             // A release that was sent before this request has been turned down, and is to be sent again.
             if (table.held.isGivingBackTo(terms.channel())) releasing();
-            requests.remove(this);
+            ended();
+            if (isLong || messages.size() == calls * terms.most()) width = Math.min(MAX_WIDTH, width + 1);
             if (messages.isEmpty()) foundNone();
             else found(messages);
+        }
+
+        private void ended() {
+            if (requests.remove(this)) covered -= calls;
         }
 
         private void foundNone() {
@@ -274,26 +298,28 @@ final class ChannelReceiver {
         }
 
         private void found(List<HeldMessage> messages) {
-            width = Math.min(MAX_WIDTH, width + 1);
             lastMessageNs = loop.now();
             if (!lively) table.becameLively(ChannelReceiver.this);
             lively = true;
             seemsEmpty = false;
-            if (!deliver(messages, number)) messages.forEach(table.held::giveBack);
+            for (int from = 0; from < messages.size(); from += terms.most()) {
+                List<HeldMessage> ofOneCall = messages.subList(from, Math.min(messages.size(), from + terms.most()));
+                if (!deliver(ofOneCall, number)) ofOneCall.forEach(table.held::giveBack);
+            }
             advance();
         }
 
         @Override
         protected void onFailure(CallFailure failure) {
             if (loop.ended() != null) return;
-            requests.remove(this);
+            ended();
             if (failure.kind() == CallFailure.Kind.REFUSED) {
                 // Those with time left try again at the next WAKE.
                 seemsEmpty = true;
                 timeOut(failure);
                 return;
             }
-            while (waiters.size() > requests.size())
+            while (waiters.size() > covered)
                 waiters.remove(waiters.size() - 1).caller.failed(failure);
             advance();
         }

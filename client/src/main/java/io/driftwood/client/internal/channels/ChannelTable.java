@@ -149,6 +149,7 @@ public final class ChannelTable {
     }
 
     private void keepBehind(List<Position> positions, Request decision) {
+        if (positions.isEmpty()) return;
         List<Position> behind =
                 positions.stream().filter(Position::hasSendsAhead).toList();
         if (!behind.isEmpty()) decision.orderBy(new OrderedCommit(loop, dispatcher, decision, behind));

@@ -74,15 +74,18 @@ public record ChangeSet(List<Access> reads, List<Access> writes, NewObjects crea
 
     /** The channels that it sends to. */
     public long[] channels() {
-        return writes.stream()
-                .filter(Access.Send.class::isInstance)
-                .mapToLong(Access::object)
-                .distinct()
-                .toArray();
+        Set<Long> distinct = new LinkedHashSet<>();
+        for (Access write : writes) if (write instanceof Access.Send) distinct.add(write.object());
+        long[] all = new long[distinct.size()];
+        int count = 0;
+        for (long channel : distinct) all[count++] = channel;
+        return all;
     }
 
     public int[] shardsOfChannels() {
-        return LongStream.of(channels()).mapToInt(Refs::shard).distinct().toArray();
+        long[] channels = channels();
+        if (channels.length == 1) return new int[] {Refs.shard(channels[0])};
+        return LongStream.of(channels).mapToInt(Refs::shard).distinct().toArray();
     }
 
     /** X6: whether all that it sends is sure to be in the deciding write. A send is prepared only if the home must be elsewhere. */
@@ -91,7 +94,8 @@ public record ChangeSet(List<Access> reads, List<Access> writes, NewObjects crea
     }
 
     boolean changesRoots() {
-        return writes.stream().anyMatch(Access.SetRoot.class::isInstance);
+        for (int i = 0; i < writes.size(); i++) if (writes.get(i) instanceof Access.SetRoot) return true;
+        return false;
     }
 
     /** Whether it sends or acknowledges a message. */
