@@ -53,17 +53,28 @@ final class ReadRecords {
         return longerObjects.get(record);
     }
 
-    /** Not for a nested record. Its {@link Origin} has the very same handles, and must not lead to it. */
-    void addObject(Object record) {
-        Ref handle = firstHandleOf(record);
+    /**
+     * {@code record -> record}, which adds it on the way. Not for a nested record: its {@link Origin} has the very same handles, and must not
+     * lead to it.
+     */
+    MethodHandle addingObject() throws ReflectiveOperationException {
+        MethodHandle add = MethodHandles.lookup().bind(this, "addObject", MethodType.genericMethodType(2));
+        return firstHandle == null
+                ? MethodHandles.insertArguments(add, 0, (Object) null)
+                : MethodHandles.foldArguments(add, firstHandle);
+    }
+
+    Object addObject(@Nullable Object first, Object record) {
+        Ref handle = Slot.toRef(first);
         if (handle == null || !handle.tieTo(record)) add(record);
+        return record;
     }
 
     private @Nullable Ref firstHandleOf(Object record) {
         if (firstHandle == null) return null;
         try {
             Object value = firstHandle.invokeExact(record);
-            return value instanceof Handle<?> handle ? handle.ref() : (Ref) value;
+            return Slot.toRef(value);
         } catch (Error e) {
             throw e;
         } catch (Throwable e) {

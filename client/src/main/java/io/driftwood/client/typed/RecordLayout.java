@@ -109,7 +109,7 @@ final class RecordLayout {
         return places.stream().mapToInt(field).max().orElse(Component.NONE) + 1;
     }
 
-    /** {@code (view, lists) -> new T(read(view, lists), read(view, lists)...)} */
+    /** {@code (view, lists) -> add(new T(read(view, lists), read(view, lists)...))} */
     private MethodHandle buildDecoder() throws ReflectiveOperationException {
         MethodHandle create = shape.constructor;
         for (int i = slots.size() - 1; i >= 0; i--) {
@@ -117,7 +117,8 @@ final class RecordLayout {
             if (i < slots.size() - 1) create = share(create, i);
         }
         if (slots.isEmpty()) create = MethodHandles.dropArguments(create, 0, View.class, Lists.class);
-        return create.asType(MethodType.methodType(Object.class, View.class, Lists.class));
+        return MethodHandles.filterReturnValue(
+                create.asType(MethodType.methodType(Object.class, View.class, Lists.class)), shape.read.addingObject());
     }
 
     /** {@code (a..., view, lists, view, lists)} becomes {@code (a..., view, lists)}, where there are so many of {@code a}. */
@@ -145,10 +146,10 @@ final class RecordLayout {
         } catch (Throwable e) {
             throw RecordShape.unchecked(e);
         }
-        if (made.isExceededBy(view)) shape.read.addLonger(record, AddedFields.Known.in(view));
-        else shape.read.addObject(record);
+        boolean isLonger = known.isExceededBy(view);
+        if (isLonger && made.isExceededBy(view)) shape.read.addLonger(record, AddedFields.Known.in(view));
         shape.origins.sweep();
-        boolean hasAdded = hasAddedFields(view);
+        boolean hasAdded = isLonger && hasAddedFields(view);
         if (hasAdded || (shape.mayHaveMoreInside(stamp) && hasMoreIn(view, Structure.Nulls.COUNT))) {
             AddedFields added = hasAdded ? AddedFields.of(view, known) : null;
             shape.origins.remember(

@@ -65,8 +65,13 @@ final class Redeclaring {
 
     /** For an object that has this number. The client's loop can't wait for the registry, so it is refused unless it has {@link #lookUp looked}. */
     TypeNumbers currentFor(int number) {
+        TypeNumbers numbers = current();
+        return numbers.hasShortLines() ? afterALoss(number) : numbers;
+    }
+
+    private TypeNumbers afterALoss(int number) {
         // Asked first, so that the numbers are no older than the answer.
-        boolean wasLookedUp = !lookedUp.isEmpty() && lookedUp.contains(number);
+        boolean wasLookedUp = lookedUp.contains(number);
         TypeNumbers numbers = current();
         if (!numbers.isShort(number)) return numbers;
         if (heap.mayBlock()) return afresh();
