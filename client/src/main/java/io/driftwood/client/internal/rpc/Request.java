@@ -38,6 +38,10 @@ public abstract class Request {
     private int[] uses = NONE;
 
     private int count;
+
+    /** No later reference is a target. In a commit most are not. */
+    int targetsEnd;
+
     private int ascendsFrom = Integer.MAX_VALUE;
 
     /** The references themselves, once a hint has taken the place of any in {@link #ops}. */
@@ -326,6 +330,7 @@ public abstract class Request {
         if (count == uses.length)
             uses = Arrays.copyOf(uses, count == 0 ? Math.max(2, ops.array().length / 40) : 2 * count);
         uses[count++] = offset << 2 | use.ordinal();
+        if (use == Use.TARGET) targetsEnd = count;
     }
 
     /** The shard requires the targets that are added from now on to ascend. If a newer hint would upset that, it is declined as MOVED. */

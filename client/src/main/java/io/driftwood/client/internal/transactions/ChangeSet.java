@@ -27,9 +27,8 @@ public record ChangeSet(List<Access> reads, List<Access> writes, NewObjects crea
 
     /** About how much its writes and new objects take. */
     public long writtenBytes() {
-        long bytes = 0;
+        long bytes = created.bytes();
         for (int i = 0; i < writes.size(); i++) bytes += writes.get(i).minBytes();
-        for (int name = 0; name < created.count(); name++) bytes += created.image(name).length;
         return bytes;
     }
 

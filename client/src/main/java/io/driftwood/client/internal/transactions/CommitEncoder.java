@@ -17,6 +17,7 @@ import java.util.List;
 /** Writes a plan's guards, edits and puts into its requests, in the order that {@link CommitWriter} asks for. */
 final class CommitEncoder {
     private static final int NAME_BITS = 20;
+    private static final int FEW = 16;
 
     private final NewObjects created;
     private final long[] blanks;
@@ -35,7 +36,21 @@ final class CommitEncoder {
             Invariants.check(blanks[name] != Refs.NULL, "X1: every new object has a blank");
             puts[name] = ((blanks[name] >>> Refs.GENERATION_BITS) << NAME_BITS) | name;
         }
-        Arrays.sort(puts);
+        sort(puts);
+    }
+
+    /** For a few, the JDK's sort spends longer on getting its vector unit going than this does in all. */
+    private static void sort(long[] values) {
+        if (values.length > FEW) {
+            Arrays.sort(values);
+            return;
+        }
+        for (int sorted = 1; sorted < values.length; sorted++) {
+            long next = values[sorted];
+            int at = sorted;
+            for (; at > 0 && values[at - 1] > next; at--) values[at] = values[at - 1];
+            values[at] = next;
+        }
     }
 
     void writeGuardsAndEdits(List<Access> guards, List<Access> edits, Request request) {
@@ -63,7 +78,7 @@ final class CommitEncoder {
     }
 
     int bytesOfAllPuts() {
-        return bytesOfPuts(0, puts.length);
+        return 1 + Long.BYTES * puts.length + (int) created.bytes();
     }
 
     private int firstPutFrom(int shard) {

@@ -17,6 +17,8 @@ public final class NewObjects {
     private byte[] @Nullable [] images;
 
     private int count;
+    private int defined;
+    private long bytes;
 
     /** Is told the ids that they will have, each time that a commit is about to be sent. */
     final Consumer<long[]> beforeCommit;
@@ -42,11 +44,11 @@ public final class NewObjects {
             images = Arrays.copyOf(images, 2 * count);
         }
         places[count] = place;
-        images[count++] = null;
+        count++;
     }
 
     public void forgetFrom(int name) {
-        count = name;
+        while (count > name) setImage(--count, null);
     }
 
     public boolean isDefined(int name) {
@@ -54,16 +56,23 @@ public final class NewObjects {
     }
 
     public boolean areAllDefined() {
-        for (int name = 0; name < count; name++) if (images[name] == null) return false;
-        return true;
+        return defined == count;
+    }
+
+    /** Of all the images. */
+    long bytes() {
+        return bytes;
     }
 
     public byte[] image(int name) {
         return Objects.requireNonNull(images[name]);
     }
 
-    public void setImage(int name, byte[] image) {
+    public void setImage(int name, byte @Nullable [] image) {
+        byte[] old = images[name];
         images[name] = image;
+        defined += (image == null ? 0 : 1) - (old == null ? 0 : 1);
+        bytes += (image == null ? 0 : image.length) - (old == null ? 0 : old.length);
     }
 
     int sizeClass(int name) {
@@ -81,6 +90,8 @@ public final class NewObjects {
         System.arraycopy(places, 0, copy.places, 0, count);
         System.arraycopy(images, 0, copy.images, 0, count);
         copy.count = count;
+        copy.defined = defined;
+        copy.bytes = bytes;
         return copy;
     }
 }
