@@ -70,13 +70,16 @@ final class OwnReads {
 
     static CompletableFuture<@Nullable View> followAsync(Workspace work, Ref object, int field, ReadPath path) {
         synchronized (work) {
-            long id = idOf(work, object);
-            if (work.isNew(object) || work.writes.changes(id))
-                return readAsync(work, object, ReadPath.NONE)
+            work.checkRunning();
+            if (work.isNew(object) || work.writes.changes(object.id))
+                return readAsync(work, work.keep(object), ReadPath.NONE)
                         .thenCompose(view -> readUnlessNull(work, view.getRef(field), path));
+            work.checkUsable(object);
+            // A request holds the object for the attempt, but a foreseen read makes none.
+            Ref held = work.foreseen == null ? object : work.keep(object);
             boolean isUnchanged = work.writes.all.isEmpty();
             CompletableFuture<@Nullable View> found =
-                    NotedRead.follow(work, object, field, isUnchanged ? path : ReadPath.NONE);
+                    NotedRead.follow(work, held, field, isUnchanged ? path : ReadPath.NONE);
             return isUnchanged
                     ? found
                     : found.thenCompose(view -> readUnlessNull(work, view == null ? null : view.ref(), path));

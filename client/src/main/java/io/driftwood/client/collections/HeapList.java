@@ -163,7 +163,8 @@ public final class HeapList<T> implements AutoCloseable {
     }
 
     private CompletableFuture<@Nullable Snapshot<T>> readAt(Context context, long index, Fetch<T> fetch) {
-        Ref page = pageOf(context, index);
+        checkIndex(context, index);
+        Ref page = pages(context).findToRead(context, pageNumber(index));
         if (page == null) return CompletableFuture.completedFuture(null);
         if (context instanceof TypedTransaction tx) return tx.followAsync(page, offset(index), type, fetch);
         TypedScope scope = (TypedScope) context;

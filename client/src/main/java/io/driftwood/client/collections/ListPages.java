@@ -109,18 +109,27 @@ final class ListPages implements AutoCloseable {
     /** For a call that reads. Null if it has not been made, which a transaction then validates. */
     @Nullable
     Ref find(Context caller, int page) {
+        return keptBy(caller, findToRead(caller, page));
+    }
+
+    /** The list's own handle, for a read, which holds what it reads. */
+    @Nullable
+    Ref findToRead(Context caller, int page) {
         return reach(caller, page, false);
     }
 
     Ref make(@Nullable Context caller, int page) {
-        return Objects.requireNonNull(reach(caller, page, true));
+        return Objects.requireNonNull(keptBy(caller, reach(caller, page, true)));
     }
 
     private @Nullable Ref reach(@Nullable Context caller, int page, boolean makes) {
         Part found = page == 0 ? child(caller, header, 0, page, 0, makes) : belowBranch(caller, page, makes);
-        if (found == null) return null;
-        // A body may close the list before its commit.
-        return caller instanceof TypedTransaction tx ? tx.raw().keep(found.ref) : found.ref;
+        return found == null ? null : found.ref;
+    }
+
+    /** A body may close the list before its commit. */
+    private static @Nullable Ref keptBy(@Nullable Context caller, @Nullable Ref page) {
+        return page != null && caller instanceof TypedTransaction tx ? tx.raw().keep(page) : page;
     }
 
     private @Nullable Part belowBranch(@Nullable Context caller, int page, boolean makes) {
