@@ -25,6 +25,9 @@ class PathRead extends CallFuture<View> {
 
     private static final int MAX_OBJECTS = Limit.PATH_OBJECTS.max();
 
+    /** A guess, which leaves room for what a commit adds. */
+    private static final int BYTES_PER_REFERENCE = 16;
+
     private final HandleOwner owner;
     private final ProgramProtocol program;
     private final Ref start;
@@ -111,7 +114,6 @@ class PathRead extends CallFuture<View> {
             failed(HandleOwner.CLOSED);
             return;
         }
-        program.hold(owner.rootSet, start.id);
         passesOn = !(first instanceof FromEntry) && program.isWorthPassingOn(start.id);
         submit(first);
     }
@@ -167,7 +169,7 @@ class PathRead extends CallFuture<View> {
 
         @Override
         protected final int prefetch() {
-            int sum = owner.rootSet.prefetch() + PathRead.this.prefetch();
+            int sum = (owner.rootSet.isReleased() ? 1 : 0) + PathRead.this.prefetch();
             return root == null ? sum : sum + root.shard() + firstReply.length;
         }
 
@@ -199,11 +201,18 @@ class PathRead extends CallFuture<View> {
             if (owner.rootSet.isReleased() && hasEdges) failed(HandleOwner.CLOSED);
             if (hasGivenUp()) return;
             byte[] reply = Arrays.copyOfRange(in.array(), in.position(), in.position() + in.remaining());
-            if (this == first) firstReply = reply;
+            if (this == first) holdStart(reply);
             if (mayBeStale()) unconfirmed = answeredBy();
             owner.answered();
             read(in.wrap(reply, 0, reply.length));
             if (--unanswered == 0) done(root);
+        }
+
+        /** Until now the request has held it (T1). So a set that was empty is first written here, and need not be fetched. */
+        private void holdStart(byte[] reply) {
+            firstReply = reply;
+            owner.rootSet.expect(reply.length / BYTES_PER_REFERENCE);
+            program.hold(owner.rootSet, id);
         }
 
         @Override

@@ -1,15 +1,16 @@
 package io.driftwood.client;
 
+import static java.util.Objects.requireNonNull;
+
 import io.driftwood.client.internal.transactions.Access;
 import io.driftwood.wire.Bytes;
 import io.driftwood.wire.ObjectLayout;
+import io.driftwood.wire.PathLayout;
 import io.driftwood.wire.Refs;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * it holds the object and everything that it points to.
  */
 public final class View {
-    private static final View[] NOTHING = {};
+    private static final Object[] NOTHING = {};
 
     private final HandleOwner owner;
     private final long id;
@@ -28,11 +29,8 @@ public final class View {
     private final long header;
     private final ReadPath path;
 
-    /** What each plain edge of the path found, by its index. */
-    private final @Nullable View[] followed;
-
-    private @Nullable Followed<@Nullable View> elements;
-    private Map<Integer, Followed<View>> chains = Map.of();
+    /** What each edge of the path found, by its index: a view, or for a list or a chain the {@link Followed} views. */
+    private final @Nullable Object[] followed;
 
     /** Whether the key or field that a read began at was read in an earlier request than this object. */
     boolean cameLater;
@@ -45,7 +43,7 @@ public final class View {
         this.at = at;
         this.header = Bytes.i64(bytes, at);
         this.path = path;
-        this.followed = path.edges.length == 0 ? NOTHING : new View[path.edges.length];
+        this.followed = path.edges.length == 0 ? NOTHING : new Object[path.edges.length];
     }
 
     /** A handle on the object itself, in the scope that read it. */
@@ -147,7 +145,7 @@ public final class View {
     public @Nullable View follow(int field) {
         int edge = path.indexOf(ReadPath.Reach.ONE, field);
         if (edge < 0) throw new BadArgumentException("the read's path did not follow field " + field);
-        return followed[edge];
+        return (View) followed[edge];
     }
 
     /** Whether the read's {@link ReadPath} had a plain edge for this field. */
@@ -157,24 +155,25 @@ public final class View {
 
     /** What {@link ReadPath#each} found: for each reference field, what it points to, or null. */
     public Followed<@Nullable View> followEach() {
-        if (elements == null) throw new BadArgumentException("the read's path did not follow each element");
-        return elements;
+        int edge = path.indexOf(ReadPath.Reach.EACH, PathLayout.EACH);
+        if (edge < 0) throw new BadArgumentException("the read's path did not follow each element");
+        return (Followed<@Nullable View>) requireNonNull(followed[edge]);
     }
 
     /** What {@link ReadPath#chain} found, after this object. */
     public Followed<View> followChain(int field) {
-        Followed<View> links = chains.get(field);
-        if (links == null) throw new BadArgumentException("the read's path did not follow a chain by field " + field);
-        return links;
+        int edge = path.indexOf(ReadPath.Reach.CHAIN, field);
+        if (edge < 0) throw new BadArgumentException("the read's path did not follow a chain by field " + field);
+        return (Followed<View>) requireNonNull(followed[edge]);
     }
 
     /** Visits this view and all that its path found. */
     public void forEach(Consumer<View> action) {
         action.accept(this);
-        for (View next : followed) if (next != null) next.forEach(action);
-        if (elements != null) for (View next : elements.found) if (next != null) next.forEach(action);
-        if (!chains.isEmpty())
-            for (Followed<View> links : chains.values()) for (View next : links) next.forEach(action);
+        for (Object found : followed) if (found instanceof View next) next.forEach(action);
+        for (Object found : followed)
+            if (found instanceof Followed<?> all)
+                for (Object each : all.found) if (each instanceof View next) next.forEach(action);
     }
 
     // The read fills these in, by the index of the path's edge, before anybody else sees the view.
@@ -185,15 +184,15 @@ public final class View {
 
     Followed<@Nullable View> beginEach(int edge) {
         int bound = path.edges[edge].times();
-        elements = new Followed<>(Math.min(refCount(), bound));
+        Followed<@Nullable View> elements = new Followed<>(Math.min(refCount(), bound));
         elements.reachedBound = refCount() > bound;
+        followed[edge] = elements;
         return elements;
     }
 
     Chain beginChain(int edge) {
         Chain chain = new Chain(this, path.edges[edge]);
-        if (chains.isEmpty()) chains = new TreeMap<>();
-        chains.put(chain.edge.field(), chain.links);
+        followed[edge] = chain.links;
         return chain;
     }
 

@@ -17,6 +17,8 @@ public final class RootSet extends RootHolder {
     private static final int CHUNK = 4096;
 
     private static final int FILTER_FROM = 256;
+    private static final int MIN_ROOM = 4;
+    private static final int MAX_EXPECTED = 48;
 
     private static final int CLOSING = 1 << 31;
     private static final AtomicIntegerFieldUpdater<RootSet> BORROWERS =
@@ -32,9 +34,9 @@ public final class RootSet extends RootHolder {
     /** A scope that polls the same few objects for a long time should not grow. */
     private @Nullable RefFilter recent;
 
-    /** Brings the place for the next references into the cache. The result means nothing. */
-    public int prefetch() {
-        return size < last.length ? (int) last[size] + (int) last[last.length - 1] : 0;
+    /** On its loop: about so many references are coming. */
+    public void expect(int count) {
+        if (last == EMPTY && count > MIN_ROOM) last = new long[Math.min(count, MAX_EXPECTED)];
     }
 
     public boolean isReleased() {
@@ -68,6 +70,12 @@ public final class RootSet extends RootHolder {
 
     /** False if it is known to be here already. */
     boolean add(long ref) {
+        if (!hasRoomFor(1)) return addSlowly(ref);
+        last[size++] = ref;
+        return true;
+    }
+
+    private boolean addSlowly(long ref) {
         if (size >= FILTER_FROM) {
             if (recent == null) recent = new RefFilter(10);
             if (!recent.add(ref)) return false;
@@ -79,7 +87,7 @@ public final class RootSet extends RootHolder {
             last = new long[CHUNK];
             at = 0;
         } else if (at == last.length) {
-            last = Arrays.copyOf(last, at == 0 ? 4 : Math.min(CHUNK, Math.max(32, 2 * at)));
+            last = Arrays.copyOf(last, at == 0 ? MIN_ROOM : Math.min(CHUNK, Math.max(32, 2 * at)));
         }
         last[at] = ref;
         size++;
