@@ -108,11 +108,17 @@ public final class Waiter<T> implements BiFunction<T, @Nullable Throwable, Boole
 
     @Override
     public boolean block() {
-        boolean interrupted = false;
-        long beganNs = System.nanoTime();
         Sleepers.Bed bed = sleepers == null ? null : sleepers.enter();
+        // One that shares a timer needs no clock. By the time that it is roused, it is due to look after its call.
+        long beganNs = bed == null ? System.nanoTime() : 0;
+        boolean interrupted = false;
         try {
-            while (!woken && ((bed != null && bed.sleep()) || sleepAlone(System.nanoTime() - beganNs))) {
+            while (!woken) {
+                if (bed != null && !bed.sleep()) {
+                    bed = null;
+                    beganNs = System.nanoTime() - LOOK_EVERY_NS;
+                }
+                if (bed == null && !sleepAlone(System.nanoTime() - beganNs)) break;
                 if (!Thread.interrupted() || interrupted) continue;
                 interrupted = true;
                 onInterrupt.run();

@@ -21,7 +21,7 @@ public final class Waiters {
     /** The first of a long turn's answers need not wait for its end. */
     private static final int MAX_TREE = 15;
 
-    /** Among fewer, the timer would change hands at nearly every call. */
+    /** For fewer, a lookout would often be started for one call. */
     private static final int MIN_SHARING_A_TIMER = 8;
 
     private static final long RESCUE_NS = 10_000_000;
@@ -34,7 +34,7 @@ public final class Waiters {
     private final boolean spins;
     private final Consumer<Waiter<?>> answered = this::answered;
     private final AtomicInteger blocked = new AtomicInteger();
-    private final Sleepers sleepers = new Sleepers(Waiter.LOOK_EVERY_NS);
+    private final Sleepers sleepers = new Sleepers(Waiter.LOOK_EVERY_NS, Waiters::startVirtualThread);
 
     /** For the thread that finds no other blocked. */
     private final Spinner spinner = new Spinner();
@@ -74,6 +74,16 @@ public final class Waiters {
             return waiter.await();
         } finally {
             blocked.decrementAndGet();
+        }
+    }
+
+    /** By reflection, since Java 17 has none. Only a virtual thread asks for one. */
+    private static void startVirtualThread(Runnable task) {
+        try {
+            Thread.class.getMethod("startVirtualThread", Runnable.class).invoke(null, task);
+        } catch (ReflectiveOperationException e) {
+            if (e.getCause() instanceof Error error) throw error;
+            throw new LinkageError("a virtual thread could not start another", e);
         }
     }
 

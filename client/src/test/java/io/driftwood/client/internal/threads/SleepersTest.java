@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -12,7 +13,12 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
 class SleepersTest {
-    private final Sleepers sleepers = new Sleepers(200_000_000);
+    private final List<Thread> lookouts = new CopyOnWriteArrayList<>();
+    private final Sleepers sleepers = new Sleepers(200_000_000, task -> {
+        Thread lookout = new Thread(task);
+        lookouts.add(lookout);
+        lookout.start();
+    });
     private final AtomicInteger roused = new AtomicInteger();
     private final List<Thread> threads = new ArrayList<>();
 
@@ -34,18 +40,19 @@ class SleepersTest {
     }
 
     @Test
-    void thoseThatNobodyWakesAreRousedThoughTheLookoutAndOthersHaveLeft() throws InterruptedException {
+    void thoseThatNobodyWakesAreRousedThoughOthersHaveLeftAndThenTheLookoutGoes() throws InterruptedException {
         for (int round = 1; round <= 2; round++) {
-            Sleepers.Bed lookout = sleepers.enter();
+            Sleepers.Bed first = sleepers.enter();
             startSleepers(3);
             Sleepers.Bed between = sleepers.enter();
             startSleepers(3);
             Sleepers.Bed newest = sleepers.enter();
             between.leave();
-            lookout.leave();
+            first.leave();
             newest.leave();
             for (Thread thread : threads) thread.join();
             assertEquals(6 * round, roused.get());
+            for (Thread lookout : lookouts) lookout.join();
         }
     }
 
