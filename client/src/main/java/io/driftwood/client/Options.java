@@ -165,8 +165,8 @@ public final class Options {
      * While many calls are in flight, packets leave at most this often, so that more calls share each. That saves CPU
      * here and on the nodes, and adds up to this much to a call. A program with few calls in flight never waits.
      *
-     * <p>Unless this is set, a client with over 32 requests in flight waits for up to a quarter of their round trip, and never for more
-     * than 0.4 ms (journal/lingering.md). Set zero if latency matters more than the processor time of the program and its nodes.
+     * <p>Unless this is set, a client with over 32 requests in flight waits for up to a quarter of their round trip, or more of a long one, and never
+     * for more than 1 ms (journal/lingering.md). Set zero if latency matters more than the processor time of the program and its nodes.
      */
     public Options linger(Duration linger) {
         if (linger.isNegative() || linger.compareTo(MAX_LINGER) > 0)

@@ -10,10 +10,17 @@ final class RequestsInFlight {
     private static final int MIN_TO_LINGER = 32;
 
     private static final long LINGER_PER_REQUEST_NS = 4_000;
-    private static final long MAX_LINGER_NS = 400_000;
+    private static final long MAX_LINGER_NS = 1_000_000;
+    private static final long MAX_LINGER_WITH_LOCKS_NS = 400_000;
 
-    /** Callers who wait for their answers lose at most one part in so many of their time (journal/lingering.md). */
+    /** Callers who wait for quick answers lose at most one part in so many of their time (journal/lingering.md). */
     private static final int LINGERS_IN_A_ROUND_TRIP = 4;
+
+    /** Beyond this a round trip is mostly a wait for busy loops, which fewer packets shorten. So the excess counts twice. */
+    private static final long QUEUEING_FROM_NS = 1_600_000;
+
+    /** One answer that has waited for an election must not set the pace of the next thousand. */
+    private static final long MAX_SAMPLE_NS = 4 * QUEUEING_FROM_NS;
 
     /** The mean is over about so many of the latest requests. */
     private static final int REMEMBERED = 1024;
@@ -21,17 +28,25 @@ final class RequestsInFlight {
     private int count;
     private long meanRoundTripNs;
 
+    /** How many more must be sent before the latest commit in two rounds is forgotten. */
+    private int untilNoLocks;
+
     /** Any thread may read it. */
     final AtomicLong everSent = new AtomicLong();
 
     void sent(int requests) {
         everSent.lazySet(everSent.get() + requests);
         count += requests;
+        untilNoLocks = Math.max(0, untilNoLocks - requests);
+    }
+
+    /** X5: a commit has held locks between its rounds, and others wait for as long as the loop does then. */
+    void heldLocks() {
+        untilNoLocks = REMEMBERED;
     }
 
     void measured(int requests, long roundTripNs) {
-        // One answer that has waited for an election must not set the pace of the next thousand.
-        long sampleNs = Math.min(roundTripNs, 4 * LINGERS_IN_A_ROUND_TRIP * MAX_LINGER_NS);
+        long sampleNs = Math.min(roundTripNs, MAX_SAMPLE_NS);
         meanRoundTripNs += (sampleNs - meanRoundTripNs) * Math.min(requests, REMEMBERED) / REMEMBERED;
     }
 
@@ -51,6 +66,7 @@ final class RequestsInFlight {
      */
     long lingerNs(int loops) {
         long byCountNs = Math.max(0, (long) loops * count - MIN_TO_LINGER) * LINGER_PER_REQUEST_NS;
-        return Math.min(MAX_LINGER_NS, Math.min(byCountNs, meanRoundTripNs / LINGERS_IN_A_ROUND_TRIP));
+        long byTimeNs = (meanRoundTripNs + Math.max(0, meanRoundTripNs - QUEUEING_FROM_NS)) / LINGERS_IN_A_ROUND_TRIP;
+        return Math.min(untilNoLocks > 0 ? MAX_LINGER_WITH_LOCKS_NS : MAX_LINGER_NS, Math.min(byCountNs, byTimeNs));
     }
 }

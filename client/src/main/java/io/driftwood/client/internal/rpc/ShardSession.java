@@ -135,6 +135,7 @@ public final class ShardSession implements LeaderLocator.Pinger {
             return refusal;
         }
         if (!hasRequests() || request.deadlineNs - nextDeadlineNs < 0) nextDeadlineNs = request.deadlineNs;
+        if (request.endsLocks()) sessions.inFlight.heldLocks();
         queues.add(request);
         wake();
         return null;

@@ -35,12 +35,25 @@ class RequestsInFlightTest {
     }
 
     @Test
-    void manyLingerForAQuarterOfTheirRoundTripUpToALimit() {
+    void manyLingerForAQuarterOfTheirRoundTripAndMoreOfALongOneUpToALimit() {
         inFlight.sent(1000);
         inFlight.measured(1024, 200_000);
         assertEquals(50_000, inFlight.lingerNs(1));
+        inFlight.measured(1024, 2_000_000);
+        assertEquals(600_000, inFlight.lingerNs(1));
         inFlight.measured(1024, 50_000_000);
+        assertEquals(1_000_000, inFlight.lingerNs(1));
+    }
+
+    @Test
+    void aProgramThatHasLatelyHeldLocksLingersLess() {
+        inFlight.sent(1000);
+        inFlight.measured(1024, 50_000_000);
+        inFlight.heldLocks();
+        inFlight.sent(1000);
         assertEquals(400_000, inFlight.lingerNs(1));
+        inFlight.sent(1000);
+        assertEquals(1_000_000, inFlight.lingerNs(1));
     }
 
     @Test
