@@ -153,10 +153,13 @@ final class IndexChanges implements Deferred {
     private void judge(List<Guess> guesses) {
         TreeChanges changes = Objects.requireNonNull(lookedUp);
         boolean areRight = true;
+        int mostEntries = 0;
         for (Guess guess : guesses) {
             Lookup found = changes.found(guess.edit.key);
             areRight &= found.tag() == 0 && found.table().equals(guess.leaf);
+            mostEntries = Math.max(mostEntries, found.entries());
         }
+        index.guessing.looked(mostEntries);
         index.guessing.note(areRight);
     }
 
