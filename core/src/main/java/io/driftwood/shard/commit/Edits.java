@@ -51,6 +51,7 @@ final class Edits {
 
     // Of the request.
     final Effects effects = new Effects();
+    final FoundKeys found = new FoundKeys();
     private final TreeMap<String, Long> newRoots = new TreeMap<>();
     private final TreeSet<Long> acknowledged = new TreeSet<>();
     private boolean ignoresClaims;
@@ -122,6 +123,7 @@ final class Edits {
     /** A node has many shards, so none keeps the buffers of its largest request. */
     void clear() {
         effects.clear();
+        found.clear();
         staged.clear();
         newRoots.clear();
         acknowledged.clear();
@@ -337,9 +339,8 @@ final class Edits {
             locks.entries.checkWritable(object, in.array(), at, length);
         else takeExclusively();
         if (!ignoresClaims) claims.checkFreeToWriteKey(object, in.array(), at, length);
-        int entry = staged.isEmpty()
-                ? tables.find(slot, in.array(), at, length)
-                : TableLayout.search(stage(), in.array(), at, length);
+        int entry =
+                staged.isEmpty() ? search(in.array(), at, length) : TableLayout.search(stage(), in.array(), at, length);
         if (entry == TableLayout.NOT_COVERED) return false;
         int capacity = locks.entries.capacity(object, in.u8());
         long value = mutator.storable(in.i64());
@@ -363,6 +364,11 @@ final class Edits {
             staged.endRewrite();
         }
         return true;
+    }
+
+    private int search(byte[] request, int at, int length) {
+        int entry = found.entryOf(object, request, at, length);
+        return entry != FoundKeys.UNKNOWN ? entry : tables.find(slot, request, at, length);
     }
 
     /** Whether the edit of a key that has just been read is all that the request does to its table. Nearly all are. */

@@ -31,6 +31,10 @@ public final class Guards {
     private final TableSearch tables;
     private final ToLongFunction<Reader> references;
 
+    /** Null in a batch, whose writes come between its guards. */
+    @Nullable
+    FoundKeys found;
+
     // What the latest guard read.
     private long object;
     private int longField;
@@ -161,6 +165,7 @@ public final class Guards {
         keyAt = in.position() + Integer.BYTES;
         int entry = tables.read(slot, in, locks.entries);
         keyLength = in.position() - keyAt;
+        if (found != null) found.add(object, keyAt, keyLength, entry);
         return entry != TableLayout.NOT_COVERED && tables.value(slot, entry) == references.applyAsLong(in);
     }
 }
