@@ -71,7 +71,11 @@ final class ForeseenReads {
     CompletableFuture<Lookup> lookUp(long table, byte[] key, @Nullable ReadPath path) {
         synchronized (work) {
             Foresight.Slot slot = foresight.take(table, key);
-            if (slot == null) return null;
+            // The commit before it may have rewritten the table whole. From then on the attempt has read it so.
+            if (slot == null)
+                return foresight.covers(table, key) && take(table) != null
+                        ? OwnReads.lookUpAsync(work, work.owner.handle(table), key, path)
+                        : null;
             expect(new Access.ExpectEntry(table, slot.tag(), key, slot.value()));
             Ref value = slot.value() == Refs.NULL ? null : work.owner.handle(slot.value());
             CompletableFuture<@Nullable View> read = value == null || path == null

@@ -175,6 +175,14 @@ final class Foresight {
         return view;
     }
 
+    boolean covers(long table, byte[] key) {
+        Known known = objects.get(table);
+        return known != null
+                && known.image != null
+                && !ObjectLayout.isImmutable(Bytes.i64(known.image, 0))
+                && Images.covers(known.image, key);
+    }
+
     boolean hasImage(long id) {
         Known known = objects.get(id);
         return known != null && known.image != null;

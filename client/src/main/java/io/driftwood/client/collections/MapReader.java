@@ -2,6 +2,7 @@ package io.driftwood.client.collections;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.driftwood.client.ConflictException;
 import io.driftwood.client.Lookup;
 import io.driftwood.client.ReadPath;
 import io.driftwood.client.Ref;
@@ -64,8 +65,20 @@ final class MapReader<V> {
             // see.
             // Looking at the key again proves nothing, since it may have been put back (X8).
             if (value != null && context instanceof TypedScope scope && value.mayHaveChangedSinceFound())
-                return scope.<@Nullable View>transactAsync(tx -> view(tx, key, path));
+                return validated(scope, key, found, value)
+                        .exceptionallyCompose(failure -> Parts.cause(failure) instanceof ConflictException
+                                ? scope.<@Nullable View>transactAsync(tx -> view(tx, key, path))
+                                : CompletableFuture.failedFuture(failure));
             return completedFuture(value);
+        });
+    }
+
+    /** A transaction that only shows what has been read to hold at one instant, and so saves reading it again. */
+    private static CompletableFuture<@Nullable View> validated(TypedScope scope, byte[] key, Lookup found, View value) {
+        return scope.<@Nullable View>transactOnceAsync(tx -> {
+            tx.raw().tables().assumeEntry(found.table(), found.tag(), key, found.value());
+            value.forEach(tx.raw()::assume);
+            return CompletableFuture.<@Nullable View>completedFuture(value);
         });
     }
 

@@ -34,9 +34,12 @@ record CollectionsPlan(
         if (random.chance(8)) return rebuild(random);
         if (random.chance(10)) return guess(random);
         if (random.chance(4)) return expect(random);
+        int programs = random.oneOf(1, 2, 2, 3);
+        int threads = random.oneOf(1, 2, 2, 3);
+        if (programs == 1 && threads == 3) return crowd(random);
         return new CollectionsPlan(
-                random.oneOf(1, 2, 2, 3),
-                random.oneOf(1, 2, 2, 3),
+                programs,
+                threads,
                 random.oneOf(10, 40, 120) * MS,
                 random.oneOf(300, 1000, 3000),
                 random.oneOf(0, 15, 15, 50),
@@ -47,6 +50,26 @@ record CollectionsPlan(
                 List.of(10, random.oneOf(0, 0, 3, 10), random.oneOf(0, 1, 6), random.oneOf(0, 1, 4)),
                 MapGame.Play.drawWeights(random),
                 random.oneOf(0, 0, 0, 0, 40, 100));
+    }
+
+    private static CollectionsPlan crowd(SeededRandom random) {
+        int days = random.oneOf(0, 1);
+        MapPlan tiny = new MapPlan("tiny", random.chance(50), days > 0, 2, days, false, false, false, false);
+        int programs = random.oneOf(1, 2);
+        List<Integer> games = List.of(3, 1, 0);
+        return new CollectionsPlan(
+                programs,
+                8 / programs,
+                40 * MS,
+                1000,
+                15,
+                0,
+                0,
+                List.of(tiny),
+                8,
+                games,
+                MapGame.Play.crowdWeights(),
+                0);
     }
 
     private static CollectionsPlan rebuild(SeededRandom random) {

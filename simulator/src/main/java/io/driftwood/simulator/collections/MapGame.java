@@ -66,6 +66,11 @@ final class MapGame<V extends Record> implements Game {
             return weightsOf(List.of(COMPARE_AND_SET, COMPARE_AND_SET, COMPARE_AND_SET, PUT, GET));
         }
 
+        /** For a run in which one program's writers of a key follow each other's commits (X17). */
+        static List<Integer> crowdWeights() {
+            return weightsOf(List.of(UPDATE, UPDATE, UPDATE, UPDATE, PUT, PUT, REMOVE, GET));
+        }
+
         private static List<Integer> weightsOf(List<Play> plays) {
             return Stream.of(values())
                     .map(play -> Collections.frequency(plays, play))
