@@ -67,6 +67,10 @@ final class Attempt<T extends @Nullable Object> extends Workspace
     /** After a conflict: the next attempt's handles, since that must hold some objects before it begins. */
     private @Nullable HandleOwner heir;
 
+    // X17: what it has from the commit that it follows, and what the next will have.
+    private @Nullable Foresight inherited;
+    private @Nullable Foresight heirsForesight;
+
     // X18: the reads of the attempt before it that it is to make ahead, and its own that the next is to.
     private List<Answer> toReadAhead = List.of();
     private List<Answer> forHeir = List.of();
@@ -114,7 +118,8 @@ final class Attempt<T extends @Nullable Object> extends Workspace
 
     Attempt<T> next() {
         Attempt<T> next = new Attempt<>(scope, heir == null ? scope.forAttempt() : heir, leases, retries, isInPeek);
-        if (next.owner.follows != null) next.foreseen = new ForeseenReads(next, next.owner.follows);
+        next.inherited = heirsForesight;
+        if (heirsForesight != null) next.foreseen = new ForeseenReads(next, heirsForesight);
         else next.toReadAhead = forHeir;
         next.under = under;
         next.handles = handles;
@@ -530,13 +535,13 @@ final class Attempt<T extends @Nullable Object> extends Workspace
     }
 
     /** X17, on the loop. */
-    private static void inherit(SentCommit followed, HandleOwner heir) {
-        Workspace before = (Workspace) followed.readings;
+    private void inherit(SentCommit followed, HandleOwner heir) {
+        Attempt<?> before = (Attempt<?>) followed.readings;
         try {
-            Foresight foresight =
-                    Foresight.after(followed, Objects.requireNonNull(before.answers), before.owner.follows);
+            Foresight foresight = Foresight.after(followed, Objects.requireNonNull(before.answers), before.inherited);
             foresight.holdAll(heir.engine.program, heir.rootSet);
-            heir.follows = foresight;
+            heir.unconfirmed = foresight::isUnconfirmed;
+            heirsForesight = foresight;
         } catch (DriftwoodException asTheShardWill) {
             // That commit is going to be refused, so the cluster has the right answers.
         }

@@ -15,9 +15,9 @@ import org.jspecify.annotations.Nullable;
  * Answers an attempt's reads from its {@link Foresight}, with the guards that the same answers from the cluster would have left. Each
  * method gives null if the cluster must be asked. No reply has shown these guards to hold, so even an attempt that only reads validates them.
  */
-final class ForeseenReads {
+final class ForeseenReads implements Workspace.Foreseen {
     private final Workspace work;
-    final Foresight foresight;
+    private final Foresight foresight;
 
     ForeseenReads(Workspace work, Foresight foresight) {
         this.work = work;
@@ -29,22 +29,30 @@ final class ForeseenReads {
         Workspace scout = new Workspace(work.owner, work.leases);
         List<Answer> answers = new ArrayList<>();
         scout.answers = answers;
-        return CompletableFuture.allOf(earlier.stream()
-                        .map(each -> each.askAgain(scout, work.owner.handle(each.object())))
-                        .toArray(CompletableFuture[]::new))
+        return CompletableFuture.allOf(
+                        earlier.stream().map(each -> askAgain(scout, each)).toArray(CompletableFuture[]::new))
                 .handle((none, failure) -> new Foresight(answers));
     }
 
-    @Nullable
-    CompletableFuture<View> read(long id, ReadPath path) {
+    private static CompletableFuture<?> askAgain(Workspace work, Answer answer) {
+        Ref start = work.owner.handle(answer.object());
+        if (answer instanceof Answer.Whole whole) return NotedRead.of(work, start, whole.path());
+        if (answer instanceof Answer.Fields some) return NotedRead.of(work, start, some.fields());
+        if (answer instanceof Answer.Link link) return NotedRead.follow(work, start, link.field(), link.path());
+        Answer.Entry entry = (Answer.Entry) answer;
+        return NotedRead.lookUp(work, start, entry.key(), entry.path());
+    }
+
+    @Override
+    public @Nullable CompletableFuture<View> read(long id, ReadPath path) {
         synchronized (work) {
             if (!foresight.hasImage(id)) return null;
             return walk(id, path).thenApply(tree -> noted(new Answer.Whole(id, path, tree), tree));
         }
     }
 
-    @Nullable
-    CompletableFuture<View> read(long id, SomeFields fields) {
+    @Override
+    public @Nullable CompletableFuture<View> read(long id, SomeFields fields) {
         synchronized (work) {
             View view = foresight.fields(work.owner, id, fields);
             if (view == null) return read(id, ReadPath.NONE);
@@ -53,8 +61,8 @@ final class ForeseenReads {
         }
     }
 
-    @Nullable
-    CompletableFuture<@Nullable View> follow(long id, int field, ReadPath path) {
+    @Override
+    public @Nullable CompletableFuture<@Nullable View> follow(long id, int field, ReadPath path) {
         synchronized (work) {
             View link = foresight.fields(work.owner, id, SomeFields.ref(field));
             if (link == null && foresight.hasImage(id)) link = take(id);
@@ -67,10 +75,10 @@ final class ForeseenReads {
         }
     }
 
-    @Nullable
-    CompletableFuture<Lookup> lookUp(long table, byte[] key, @Nullable ReadPath path) {
+    @Override
+    public @Nullable CompletableFuture<Lookup> lookUp(long table, byte[] key, @Nullable ReadPath path) {
         synchronized (work) {
-            Foresight.Slot slot = foresight.take(table, key);
+            Answer.Slot slot = foresight.take(table, key);
             // The commit before it may have rewritten the table whole. From then on the attempt has read it so.
             if (slot == null)
                 return foresight.covers(table, key) && take(table) != null

@@ -1,5 +1,6 @@
 package io.driftwood.client;
 
+import io.driftwood.client.Answer.Slot;
 import io.driftwood.client.internal.ProgramProtocol;
 import io.driftwood.client.internal.roots.RootSet;
 import io.driftwood.client.internal.transactions.Access;
@@ -27,9 +28,6 @@ final class Foresight {
 
     /** The new objects that it knows of, whose commits may still lose. It does not change once the attempt has begun. */
     private final Map<Long, Unconfirmed> unconfirmed = new LinkedHashMap<>();
-
-    /** What a table has for a key. */
-    record Slot(long tag, int entries, long value) {}
 
     private record Unconfirmed(byte[] image, SentCommit madeBy) {}
 
@@ -112,8 +110,8 @@ final class Foresight {
         Slot was = slots.get(key);
         if (was == null) return;
         long value = Refs.isName(put.stored()) ? blanks[Refs.slot(put.stored())] : put.stored();
-        int entries = was.entries + (value == Refs.NULL ? 0 : 1) - (was.value == Refs.NULL ? 0 : 1);
-        slots.replaceAll((each, slot) -> new Slot(slot.tag, entries, each.equals(key) ? value : slot.value));
+        int entries = was.entries() + (value == Refs.NULL ? 0 : 1) - (was.value() == Refs.NULL ? 0 : 1);
+        slots.replaceAll((each, slot) -> new Slot(slot.tag(), entries, each.equals(key) ? value : slot.value()));
     }
 
     private static byte[] withIds(byte[] image, long[] blanks) {
@@ -143,7 +141,7 @@ final class Foresight {
         for (Known known : objects.values()) {
             if (known.image != null) addEdges(known.image, all);
             for (byte[] image : known.fields.values()) addEdges(image, all);
-            for (Slot slot : known.slots.values()) if (slot.value != Refs.NULL) all.add(slot.value);
+            for (Slot slot : known.slots.values()) if (slot.value() != Refs.NULL) all.add(slot.value());
         }
         return all;
     }

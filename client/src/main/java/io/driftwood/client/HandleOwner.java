@@ -9,6 +9,7 @@ import io.driftwood.wire.Refs;
 import java.lang.ref.Reference;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,9 +36,9 @@ final class HandleOwner {
     /** Null unless it is for an attempt at a transaction, in that scope. */
     private @Nullable HandleOwner attemptIn;
 
-    /** X17: null unless it is for an attempt that follows a commit. */
+    /** X17: null unless it is for an attempt that follows a commit. It tells the objects whose commits may still lose. */
     @Nullable
-    Foresight follows;
+    LongPredicate unconfirmed;
 
     /** Whether that attempt has used an unconfirmed object in a way that its commit would not validate. */
     volatile boolean hasRunAhead;
@@ -207,7 +208,7 @@ final class HandleOwner {
     }
 
     boolean isUnconfirmed(long id) {
-        return follows != null && follows.isUnconfirmed(id);
+        return unconfirmed != null && unconfirmed.test(id);
     }
 
     /** X17. The object would stay a blank for ever if its commit lost, so the attempt must run again, after that has ended. */

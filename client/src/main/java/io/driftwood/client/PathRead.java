@@ -94,9 +94,9 @@ class PathRead extends CallFuture<View> {
         return start.id;
     }
 
-    Foresight.Slot slot() {
+    Answer.Slot slot() {
         FromEntry entry = (FromEntry) first;
-        return new Foresight.Slot(entry.tag, entry.entries, entry.value);
+        return new Answer.Slot(entry.tag, entry.entries, entry.value);
     }
 
     Access entryAsRead(byte[] key) {

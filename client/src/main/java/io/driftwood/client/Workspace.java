@@ -57,7 +57,7 @@ class Workspace extends Readings<View> implements ImageBuilder.Maker {
 
     /** It is set before the body begins, if at all. */
     @Nullable
-    ForeseenReads foreseen;
+    Foreseen foreseen;
 
     /** X11: whether its reads go without term checks. */
     boolean allowsStale;
@@ -73,6 +73,21 @@ class Workspace extends Readings<View> implements ImageBuilder.Maker {
     private boolean hasBodyReturned;
     private boolean isFlushed;
     boolean hasEnded;
+
+    /** X17, X18: answers that need no request. Each is null if the cluster must be asked. {@link ForeseenReads} gives them. */
+    interface Foreseen {
+        @Nullable
+        CompletableFuture<View> read(long id, ReadPath path);
+
+        @Nullable
+        CompletableFuture<View> read(long id, SomeFields fields);
+
+        @Nullable
+        CompletableFuture<@Nullable View> follow(long id, int field, ReadPath path);
+
+        @Nullable
+        CompletableFuture<Lookup> lookUp(long table, byte[] key, @Nullable ReadPath path);
+    }
 
     /** X14: what the body expects. {@link Expectations} has the steps. */
     interface Conditions {
