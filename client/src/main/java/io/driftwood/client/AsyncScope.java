@@ -394,6 +394,7 @@ public final class AsyncScope {
         return TicketCalls.issue(owner.forNext(), timeoutNs(), object, life);
     }
 
+    /** If this very future is cancelled or timed out, or the client is closed meanwhile, the ticket is put back, for a day. */
     public CompletableFuture<Ref> redeem(byte[] ticket) {
         return TicketCalls.redeem(owner.forNext(), timeoutNs(), ticket);
     }

@@ -44,7 +44,10 @@ public final class Draft {
         return new Draft(0);
     }
 
-    /** An object with no fields yet. The type means nothing to the heap; {@link View#type} gives it back. */
+    /**
+     * An object with no fields yet. The type means nothing to the heap; {@link View#type} gives it back. Keep it below {@code 0xF000},
+     * since declared types have the numbers from there on.
+     */
     public static Draft of(int type) {
         return new Draft(type);
     }

@@ -166,6 +166,7 @@ public final class Driftwood implements AutoCloseable {
     /**
      * The scope that never closes. Each of its handles and views is let go once the JVM has collected it, which may be
      * long after its last use, and each costs more than in an ordinary scope. After an expiry this gives a new one.
+     * Any handle from one of its transactions keeps alive everything that the transaction read.
      */
     public Scope automatic() {
         return membership.usable(timeoutNs).automatic();

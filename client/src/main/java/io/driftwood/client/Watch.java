@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * Each value is read by a transaction, on the thread that asks for it (W1). So it is committed and whole, and never older than the
  * one before. Values that come and go in between are skipped, and nothing piles up for a watcher that is slow.
  *
+ * <p>Values are compared with {@code equals}, so a record that contains a {@code byte[]} may be given twice.
+ *
  * <p>The handles in a value last until the watch gives another, or is closed. One thread at a time may ask, and any may close.
  */
 public final class Watch<T extends @Nullable Object> implements AutoCloseable {

@@ -59,7 +59,7 @@ public final class Index<V, I> {
     }
 
     /**
-     * The keys are what a path leads to, by the heap's names for components.
+     * The keys are what a path leads to, by the heap's names for components. A backslash goes before a dot within a name.
      *
      * <ul>
      *   <li>{@code booking.port} is a component of a nested record.

@@ -39,7 +39,10 @@ public final class TypedTransaction implements Context {
         return read(object, Fetch.alone()).value();
     }
 
-    /** One field of the object. Only that field has to stay as it is, so others may write or add to the rest meanwhile. */
+    /**
+     * One field of the object, as it is stored: the record's constructor does not run. Only that field has to stay as it is, so others
+     * may write or add to the rest meanwhile.
+     */
     public <T, V> V get(Handle<T> object, Field<T, V> field) {
         return tx.await(getAsync(object, field));
     }
