@@ -59,6 +59,8 @@ def test_a_dataclass_follows_its_annotations_and_keeps_the_rest(java: Java, heap
 
 def test_bytes(scope: Scope) -> None:
     assert scope.get(scope.create({"@type": "Sealed", "seal": b"\0\xff"}))["seal"] == b"\0\xff"
+    with pytest.raises(driftwood.BadArgumentError, match="expected bytes"):
+        scope.create({"@type": "Sealed", "seal": "abcd"})
 
 
 def test_a_component_that_java_adds_meanwhile_is_kept_and_read(
@@ -99,6 +101,9 @@ def test_a_derived_component_must_be_given(new_map: NewMap, scope: Scope) -> Non
     [
         ({"nme": "Larch"}, "no component called"),
         ({"name": 7}, "expected a string"),
+        ({"name": b"Larch"}, "expected a string, but found bytes"),
+        ({"name": "x" * 21_000_000}, "limit"),
+        ({"x" * 3_000_000: 1}, "no component called"),
         ({"name": "\ud800"}, "surrogate"),
         ({"name": object()}, "can't store"),
         ({"decks": 2**31}, "too large for the type int"),

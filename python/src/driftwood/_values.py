@@ -139,7 +139,7 @@ class Values:
         if isinstance(value, numbers.Real):
             return float(value) if math.isfinite(value) else str(Decimal(float(value)))
         if isinstance(value, bytes | bytearray | memoryview):
-            return base64.b64encode(value).decode()
+            return {"@bytes": base64.b64encode(value).decode()}
         if isinstance(value, date | time | timedelta):
             return _times.text_of(value)
         if isinstance(value, str | Decimal | UUID | ZoneInfo):

@@ -173,7 +173,7 @@ final class MapImport {
     /** An id is only a name. It can stand for a handle that the key's value has now, since reading that gives a real one. */
     private ValueReader readerFor(@Nullable Object key) {
         Map<Object, Ref> held = new HashMap<>();
-        return new ValueReader(target.types(), isWidened, (id, _) -> {
+        return new ValueReader(target.types(), isWidened, false, (id, _) -> {
             Classless now = key == null || !held.isEmpty() ? null : map.entries.get(scope, key);
             if (now != null) {
                 ValueWriter writer = MapLines.writer(

@@ -77,7 +77,7 @@ final class SearchCommands {
 
         /** @param only the words of the one key that is wanted, if there is one */
         PlainRange rangeOf(MapLines lines, HeapType type, List<String> only) {
-            var reader = new ValueReader(lines.types(), false, (_, _) -> {
+            var reader = new ValueReader(lines.types(), false, false, (_, _) -> {
                 throw new BadArgumentException("it is a handle, which only a program can search by");
             });
             Function<@Nullable String, @Nullable Object> bound =

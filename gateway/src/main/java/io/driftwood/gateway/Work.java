@@ -94,7 +94,7 @@ record Work(Numbering numbers, HandleTable table, Context context) {
     }
 
     ValueReader reader() {
-        return new ValueReader(table.heap.types(), table.heap.isWidened(), this::pointingTo);
+        return new ValueReader(table.heap.types(), table.heap.isWidened(), true, this::pointingTo);
     }
 
     /** Java's compiler checks this for its programs, whose reads would fail on a handle of another type. */

@@ -30,7 +30,9 @@ public final class Json {
             .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
             .streamReadConstraints(StreamReadConstraints.builder()
                     .maxNumberLength(3 * Limit.OBJECT_BYTES.max())
-                    .maxNameLength(Limit.OBJECT_BYTES.max())
+                    // The heap's own limits refuse these. A request that can't be parsed would end the gateway.
+                    .maxNameLength(Integer.MAX_VALUE)
+                    .maxStringLength(Integer.MAX_VALUE)
                     .build())
             .build();
 

@@ -22,8 +22,10 @@ import org.jspecify.annotations.Nullable;
  * says where in the tree it is.
  *
  * @param isWidened whether programs have widened numbers, which the heap's declarations don't show
+ * @param marksBytes whether they come as {@code {"@bytes": Base64}}. A program has both bytes and strings, and must not get one for the other
  */
-public record ValueReader(KnownTypes known, boolean isWidened, Handles handles) {
+public record ValueReader(KnownTypes known, boolean isWidened, boolean marksBytes, Handles handles) {
+    private static final String BYTES = "@bytes";
     private static final int MAX_SHOWN_CHARS = 60;
 
     /** Finds the handle that something stands for. */
@@ -71,7 +73,12 @@ public record ValueReader(KnownTypes known, boolean isWidened, Handles handles) 
         }
     }
 
+    private static @Nullable Object bytesIn(@Nullable Object json) {
+        return json instanceof Map<?, ?> members ? members.get(BYTES) : null;
+    }
+
     static String shown(@Nullable Object json) {
+        if (bytesIn(json) != null) return "bytes";
         if (json instanceof Map || json instanceof List) return json instanceof Map ? "an object" : "an array";
         String text = json instanceof String ? "\"" + json + "\"" : String.valueOf(json);
         return text.length() <= MAX_SHOWN_CHARS ? text : text.substring(0, MAX_SHOWN_CHARS) + "...";
@@ -171,7 +178,7 @@ public record ValueReader(KnownTypes known, boolean isWidened, Handles handles) 
                         null);
             }
             return switch (type.form()) {
-                case SIMPLE -> explained(() -> SimpleValues.plain(type, json, isWidened));
+                case SIMPLE -> simple(type, json, isWidened);
                 case ENUM -> constant(type, json);
                 case HANDLE -> explained(() -> handles.find(json, type.name()));
                 case RECORD, SEALED -> record(type.name(), json);
@@ -180,6 +187,12 @@ public record ValueReader(KnownTypes known, boolean isWidened, Handles handles) 
                 case MAP -> entries(type, json);
                 case KEY_RECORD -> key(type, json, Use.KEY);
             };
+        }
+
+        private Object simple(HeapType type, Object json, boolean mayBeWider) {
+            Object bare = marksBytes && type.name().equals("byte[]") ? bytesIn(json) : json;
+            if (bare == null) throw Mistake.expected("bytes", json);
+            return explained(() -> SimpleValues.plain(type, bare, mayBeWider));
         }
 
         private Object explained(Supplier<Object> read) {
@@ -227,7 +240,7 @@ public record ValueReader(KnownTypes known, boolean isWidened, Handles handles) 
         Object key(HeapType type, @Nullable Object json, Use use) {
             if (json == null) throw new Mistake("neither a key nor any part of one can be null or missing", false);
             return switch (type.form()) {
-                case SIMPLE -> explained(() -> SimpleValues.plain(type, json, false));
+                case SIMPLE -> simple(type, json, false);
                 case ENUM -> constant(type, json);
                 case HANDLE -> explained(() -> handles.find(json, type.name()));
                 default -> keyParts(type, json, use);
