@@ -645,3 +645,5 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [view-hangs-up-on-hints](view-hangs-up-on-hints.md) | a view server that had been slow closed its reader's connection | fixed |
 | [view-disk-stays-small](view-disk-stays-small.md) | a view server that restarted on a nearly full disk had little room for good | fixed |
 | [checkpoint-writes-under-a-scan](checkpoint-writes-under-a-scan.md) | the second thread could take a blank's old bytes for an object | fixed |
+| [peek-waits-at-a-lost-blank](peek-waits-at-a-lost-blank.md) | a transaction that peeked at a field could wait until its deadline on a healthy cluster | fixed |
+| [python-bytes-become-text](python-bytes-become-text.md) | bytes for a `String` were stored as their Base64 | fixed |

@@ -121,6 +121,8 @@ class ClientCall extends Request implements Runnable {
     private void borrow(Ref ref) {
         HandleOwner lender = ref.owner;
         lender.checkOpen();
+        // X17: a peek has its attempt's handles for its own.
+        lender.checkConfirmed(ref.id);
         if (lender == owner) return;
         owner.engine.checkOwns(ref);
         if (lenders == null) lenders = new ArrayList<>(2);

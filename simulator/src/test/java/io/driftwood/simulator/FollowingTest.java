@@ -78,6 +78,33 @@ class FollowingTest {
         }
     }
 
+    /** A peek at a blank whose commit has lost would wait until the deadline. */
+    @Test
+    void aPeekAtOneFieldWaitsForNoObjectThatWillNeverBeMade() {
+        try (var scene = new ContentionScene(1, MS, 1)) {
+            Ref head = scene.program.cells.getFirst();
+            scene.await(heap(scene.program).transact(tx -> {
+                tx.grow(head, 1, 1, 0);
+                tx.setRef(head, 0, tx.create(Draft.of().longs(7).immutable()));
+                return completedFuture(true);
+            }));
+            Program rival = scene.new Program("rival", 1);
+            Calls pushes = scene.new Calls(heap -> heap.transact(tx -> {
+                        List<CompletableFuture<?>> peeks = new ArrayList<>();
+                        return replaceTop(tx, head, top -> {
+                                    if (scene.random.chance(20))
+                                        peeks.add(tx.peek().async().getLong(top, 0));
+                                })
+                                .thenCompose(_ -> CompletableFuture.allOf(peeks.toArray(CompletableFuture[]::new)));
+                    }))
+                    .by(32, 0);
+            scene.new Calls(rival, heap -> heap.getAndAdd(rival.cells.getFirst(), 0, 1)).by(1, 15 * MS);
+            scene.runFor(2);
+            assertEquals(0, pushes.refused + pushes.unknown, pushes::toString);
+            assertTrue(pushes.done() > 100, pushes::toString);
+        }
+    }
+
     private static CompletableFuture<Boolean> replaceTop(Transaction tx, Ref head, Consumer<Ref> use) {
         return tx.readAsync(head, ReadPath.along(0)).thenApply(view -> {
             View top = view.follow(0);

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.driftwood.client.Draft;
 import io.driftwood.client.ReadPath;
 import io.driftwood.client.Ref;
+import io.driftwood.client.RefusedException;
 import io.driftwood.client.Transaction;
 import io.driftwood.client.View;
 import io.driftwood.simulator.world.SeededRandom;
@@ -144,7 +145,7 @@ final class StackWorkload {
                 case 0 -> throw new Objection();
                 case 1 -> completedFuture(false);
                 case 2 ->
-                    tx.peek().async().getLong(top.ref(), STAMP).thenApply(peeked -> {
+                    peekAt(tx, top).thenApply(peeked -> {
                         if (peeked != top.getLong(STAMP)) world.fail("a link has changed", top.toString());
                         return push(tx, top);
                     });
@@ -155,6 +156,14 @@ final class StackWorkload {
                                     .toArray(CompletableFuture[]::new))
                             .thenApply(_ -> push(tx, top));
             };
+        }
+
+        /** One that is refused has been sent, and no fault excuses that at a blank. */
+        private CompletableFuture<Long> peekAt(Transaction tx, View link) {
+            return tx.peek().async().getLong(link.ref(), STAMP).whenComplete((_, failure) -> {
+                if (failure instanceof RefusedException && neverCommitted.contains(link.getLong(STAMP)))
+                    world.fail("a peek waited for a link that was never committed", link.toString());
+            });
         }
 
         private boolean push(Transaction tx, @Nullable View top) {
