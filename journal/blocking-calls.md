@@ -73,7 +73,7 @@ So within 10 ms blocking calls did 80% as much, in one coarse run, for 1.5 times
 
 A waiter sleeps for half a second at most, so that it can look after a call whose end was lost. For a virtual thread, to set that timer wakes the JDK's thread for timers, and so does cancelling it. In a profile
 that was 5.3 of a blocking replan's 36 µs. Now, once eight threads wait, only one has a timer, and it rouses the others if that runs out (`Sleepers`, `770033a7`).
-The loop could not keep that watch, since a dead loop is one of the things watched for. A thread of its own could, but would have to be started and stopped.
+The loop could not keep that watch, since a dead loop is one of the things watched for. A thread of its own could, but would have to be started and stopped. [Later one did](planner-instructions.md#blocking-calls).
 
 By itself it took a replan from 30.8 to 27.5 µs, in one run of [the scratch program](one-attempt.md#how-it-was-measured). With [the attempt's two steps](one-attempt.md), in turn with `cd79f8ed`, four planners
 on eight cores were offered 160,000 a second:
