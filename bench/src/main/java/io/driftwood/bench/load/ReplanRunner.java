@@ -177,9 +177,21 @@ final class ReplanRunner {
                 .whenComplete((_, _) -> scope.close());
     }
 
-    void book(BookingLoad bookings, RandomGenerator random, Recorder recorder, long dueNs, Runnable then) {
+    void book(
+            BookingLoad bookings,
+            RandomGenerator random,
+            boolean isTraced,
+            Recorder recorder,
+            long dueNs,
+            Runnable then) {
         TypedScope scope = bookings.scope();
-        finish(bookings.replan(scope, random), scope, recorder, won -> recorder.tally.acknowledged(won, dueNs), then);
+        ReplanTrace trace = isTraced ? new ReplanTrace(dueNs, System.nanoTime()) : null;
+        if (trace != null) scope.raw().trace(trace);
+        Consumer<Boolean> note = won -> {
+            if (trace != null) recorder.profile.add(trace, System.nanoTime(), heap()::nodeOf);
+            recorder.tally.acknowledged(won, dueNs);
+        };
+        finish(bookings.replan(scope, random), scope, recorder, note, then);
     }
 
     /** Notes how a move of the shell game ends. */
