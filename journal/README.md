@@ -70,7 +70,7 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | [Packing an entry once](packing-once.md) | The leader's packed bytes are what members send and store | a third fewer bytes in appends; the arithmetic costs a little more |
 | [Replication at 80 MB a second](repair-under-load.md) | Checkpoints in slices that follow the log, and wider windows | a restart misses no call, but handing back to a cold JVM costs a second of 160 to 720 ms |
 | [The bytes that a replan writes](disk-bytes.md) | Pack zeros away, wait for a full block, and force fewer checkpoints | 0.54 to 0.65 of the bytes; packing is nine times as fast as LZ4, and smaller |
-| [Segments that are not filled with zeros](unwritten-segments.md) | A busy log takes its blocks from `fallocate` | The disk's stalls were a limit of 550 MB/s, and zeros were two fifths of the bytes |
+| [Why four nodes stall on one disk](unwritten-segments.md) | New segments are still filled with zeros | `fallocate` saved two fifths of the bytes, and no stall: the host takes 450 MB/s of new blocks |
 | [A restart at 70% of the peak](restart-at-the-peak.md) | Each node still leads one shard | One survivor does 140% of its peak, so p99 stays over 20 ms |
 | [How much of the disk a node goes round](disk-footprint.md) | A small idle group lets go of old segments early | 12 GB for 16, and a sixth fewer bytes |
 | [The highest rate](highest-rate.md) | Report a fixed rate, since the search is too noisy | 240,000 a second at a p99 of 8 to 11 ms |
@@ -177,7 +177,7 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 |---|---|---|
 | [The baseline](baseline.md) | Measure all tuning against the first commit that did the whole job | A p99 of 36 to 58 ms at 10,000 replans a second |
 | [Where the time goes](where-the-time-goes.md) | Overlap cache misses, and then shorten the turn | At 80,000 a second, p99 went from about 300 ms to under 30 |
-| [Where the time goes on eight cores](time-on-eight-cores.md) | Take the mark's bursts off the loop, and the zeros off the disk | Nearly all of the slowest 1% meet a long turn during a mark |
+| [Where the time goes on eight cores](time-on-eight-cores.md) | Take the mark's bursts off the loop first | Nearly all of the slowest 1% meet a long turn during a mark |
 | [The JVM and the transport](jvm-and-transport.md) | Netty driven by our own loop, and ZGC | ZGC's pauses have at most 0.3 ms of work |
 | [Warming up](warming-up.md) | A node's JIT inlines less than usual | That halves its work, and costs 5% of the rate in an overload |
 | [Reaping within a turn](reaping.md) | A long turn takes the log's finished writes as it goes | 9% off the median near the limit, and nothing at lower rates |

@@ -1,6 +1,6 @@
 # Where the time goes on eight cores
 
-**Decision.** Take the mark's bursts off the loop first, and then [the zeros off the disk](unwritten-segments.md). The slowest 1% are replans whose leader is in a mark. Checkpoints and planners have no more than their share.
+**Decision.** [Take the mark's bursts off the loop](scanning-off-the-loop.md) first. The slowest 1% are replans that meet a long turn during a mark, unless [the disk stalls](unwritten-segments.md).
 
 **The problem.** Four nodes of two cores did 340,000 plain replans a second, but only 220,000 to 280,000 within a p99 of 10 ms. The aim is 500,000.
 
@@ -58,7 +58,7 @@ The share of replans that began within 8 ms before, or 2 after, each thing. Thre
 A long turn has no one culprit. Of 5,633 that were sampled with `perf`, under 40 spent half of their time in one method. They hold more of everything, and twice the share of marking. A turn takes what came during the last, so its length is
 a fixed cost over one minus the load, and a replan waits for about eight. When a mark fell 30 ms behind it took a third of the loop, and that is more than the busiest leader has to spare.
 
-**At 340,000** the one run on disk met [the disk's limit on bytes](unwritten-segments.md): syncs took 14 ms, the loops were half idle, and 237,000 were done. Another, at 350,000, did not meet it, and had a p50 of 4.7 and a p99 of 24.
+**At 340,000** the one run on disk met [the disk's limit](unwritten-segments.md): syncs took 14 ms, the loops were half idle, and 237,000 were done. Another, at 350,000, did not meet it, and had a p50 of 4.7 and a p99 of 24.
 
 **Wrong guess:** that data in memory would show the nodes without the disk. On tmpfs threads make the log's writes, and fault in its pages, which fills the second core. The p99 at 280,000 was 58 ms.
 
@@ -73,4 +73,35 @@ One variant for each cycle, in one run at 280,000. Each tolerates a debt of 3% o
 | a sixth as long as the rest of the turn | 12.8, 11.0, 9.4, 9.2, 13.5 | 0.95 |
 | 100 µs, in turns of under 600 | 9.4, 9.2, 9.3, 8.6, 11.9 | 1.11 |
 
-A second run was spoiled by the host.
+A second run was spoiled by the host. The tolerance was kept. The slices no longer matter, since the second thread now scans.
+
+## Again, with the scan off the loop
+
+**This is no repeat of the table.** Both runs at `05859c60`, with `fallocate`, met the disk's limit on a busier host, and missed calls. They show only what an overloaded disk looks like.
+
+| | 340,000 offered | 390,000 offered |
+|---|---|---|
+| done; p50, ms | 280,000; 95 | 309,000; 95 |
+| of a commit in the nodes, ms: proposing, reaching the follower, its syncs, the answer, applying | 3.7, 2.0, **11.8**, 1.5, 1.4 | 3.3, 2.5, **11.1**, 1.7, 1.2 |
+| slices of collection, % of a loop | 2 | 1 to 2 |
+| loops; second threads; planners, % running | 77; 37; 81 | 78; 32; 80 |
+| the furthest that a follower's applying fell behind, MB | 830 | 740 |
+
+A follower that has fallen out of the 16 MB cache reads its log back from the disk that is stalling, so it stays behind. On a sound disk [that code](scanning-off-the-loop.md#measured) has a p99 of 9.0 and 9.6 ms at 290,000.
+
+## What stands in the way
+
+1. **The disk,** whenever its limit holds.
+2. **The busiest leader's load.** Its turns are twice the idlest's, since the popular orders fall unevenly on four shards.
+3. **A leader's own checkpoint,** which is written on its loop. During one, turns of over 1.5 ms took 53 and 67% of the time in those two runs, against 37 and 48 otherwise.
+4. **Raft and the log,** which are 12% of the long turns at 350,000: `io_submit` 5.9, copying into the batch 2.0, packing 1.6, copying into frames 1.5 and into the cache 1.1. A submission takes about 15 µs, and a node makes 4,000 a second.
+
+Two remedies were tried by turns in those runs, and the disk hid whatever they do. One had a leader's checkpoint skip long turns, or go at half the pace. The other reaped the disk less often in long turns, for fewer submissions:
+p50 was 87 and 106 ms as it is, 94 and 91 with a gap of half the last turn, and 105 and 91 with one of 1 ms. Neither is in the product.
+
+## Three nodes of 8 cores
+
+One run each, in memory, with six planners on 8 cores, in steps of 3 s. Three nodes of 2 cores did at most 309,000 a second, and three of 8 did 400,000, which is **1.3 times, against an aim of 3.** The host took up to a tenth of the larger run's cores.
+Its planners were the limit: their loops ran 94% of the time, while a node's main loop ran 71% and each of its four others 48%. So a machine of 32 cores can't show that ratio, until a planner costs half as much.
+
+The probes and every variant are in `tools/trial`, at the commit "Keep the probes and variants that traced the tail".

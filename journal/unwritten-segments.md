@@ -1,11 +1,11 @@
-# A busy log does not fill its new segments with zeros
+# Why four nodes stall on one disk
 
-**Decision.** A log that writes over 20 MB/s gets a new segment's blocks from `fallocate`, and a quieter one still fills them with zeros. Until the log has gone round once, that takes 1,300 bytes off a replan's 3,100.
-Afterwards it changes nothing.
+**Decision.** New segments are still filled with zeros. Taking their blocks from `fallocate` (`31066c54`) removed two fifths of the bytes that a growing log writes, and **no stall.** It also makes each sync slower, so it was taken out again.
+The limit seems to be on blocks that have not been written lately, and not on bytes. So what is left to try is a smaller [footprint](disk-footprint.md).
 
 ## The problem
 
-Runs of the plain replan met stalls of the disk whichever the build. [Probes](time-on-eight-cores.md) counted each write by its kind, in ten runs on a quiet EPYC, on disk.
+Runs of the plain replan met stalls of the disk whichever the build. [Probes](time-on-eight-cores.md) counted each write by its kind, in ten runs on a virtual machine with an EPYC.
 
 | bytes for a replan, on four nodes | |
 |---|--:|
@@ -16,29 +16,39 @@ Runs of the plain replan met stalls of the disk whichever the build. [Probes](ti
 | checkpoints | 250 to 400 |
 | zeros, in the first 25 s at 280,000 a second | up to 1,300 |
 
-In four of those runs a sync took 5 to 30 ms for 8 s or more. Each such spell began when the zeros had brought the four nodes to about 600 MB/s or more, and in each the disk then took **515 to 590 MB/s,** whatever
-the mixture. So it is a limit on bytes, somewhere below the virtual machine. It comes and goes: other runs wrote 850 MB/s for 8 s with syncs of 0.4 ms. One spell ended with the zeros, which left 510 MB/s, and two when the rate was lowered. At 340,000 a second one never ended.
+In four of those runs every sync took 5 to 30 ms for 8 s or more. Each such spell began 15 to 17 s into the load, when the files had reached an estimated 6 GB. Other runs wrote 850 MB/s for 8 s, and reached their full size, with syncs of 0.4 ms.
+Single syncs of 16 to 90 ms also come from about the 30th second on. The file system has no journal there, so it is not that.
 
-Checkpoints and padding were not the cause. Nor was the file system, which has no journal there. Single syncs of 16 to 90 ms also come from about the 30th second on, with no zeros near. Those fit a host that writes back its cache, and were not explained.
+## The wrong guess
 
-## Options
+During a spell the disk took 515 to 590 MB/s, whatever the mixture. So I took it for a limit on bytes, and had a log of over 20 MB/s do without the zeros. Two runs on another such machine, which was less quiet, then both met a spell:
+
+| MB/s, in each 4 s of a spell | all bytes | without the zeros |
+|---|---|---|
+| with zeros | 515 to 590 | 380 to 490 |
+| with `fallocate` | 380 to 510 | the same |
+
+So the zeros had been free. That fits a host that keeps our writes in its own cache, writes that back at about 450 MB/s, and holds us to that pace once too much of it is dirty. A block that is written twice within a second is written back once.
+It also fits a host that is slow to give our disk new blocks. Neither can be seen from inside. [Another six runs](scanning-off-the-loop.md#measured) with `fallocate` had a sync of 35 ms or more in four.
+
+## What `fallocate` costs
 
 A batch of 48 KB and a record of 4 KB together, with `O_DIRECT`, `O_DSYNC` and asynchronous I/O. Medians of 340 in turn, in µs, from two runs on a shared Xeon:
 
 | the segment | submitting | until both are durable | |
 |---|--:|--:|---|
-| full of zeros | 34, 39 | 236, 267 | the best, if the bytes are free |
-| **from `fallocate`** | 38, 47 | 304, 347 | the loop can still submit it |
-| growing | 351, 370 | 353, 375 | it blocks, so it needs a thread, on the core that followers and marks need |
+| full of zeros | 34, 39 | 236, 267 | |
+| from `fallocate` | 38, 47 | 304, 347 | the loop can still submit it |
+| growing | 351, 370 | 353, 375 | it blocks, so it needs a thread |
 
-A file system with a journal pays more for the first write to a block, which is why a quiet log keeps the zeros. Where `fallocate` fails, or the `disk` setting has no room to spare, a busy one does too.
+It is worth trying again on a disk that does limit bytes, as those of clouds do. It gains only until the log has gone round once.
 
 ## Not built
 
 | | |
 |---|---|
-| One `io_submit` for a batch and the last one's record | It saved 5 µs of 36 in the same runs, which is under 1% of a loop |
+| A checkpoint when the log equals the state, and not at three times that | By arithmetic the four nodes would go round 5 GB and not 12, and a restart would replay a third as much. But checkpoints would take three times their 3% of a loop, and [lengthen turns](time-on-eight-cores.md#what-stands-in-the-way) all the time. It was not run |
+| One `io_submit` for a batch and the last one's record | It saved 5 µs of 36 in the runs above, which is under 1% of a loop |
 | A compressor | [Deflate](disk-bytes.md#smaller-entries) would save a sixth, for 40 µs a replan, and LZ4 nothing |
-| Rarer checkpoints | Half as often saves a tenth of the bytes, and doubles [what a restart replays](restart-at-the-peak.md) |
 
-**What is left** is about 1,800 bytes, of which 1,300 are the three copies. Under that limit four nodes on one disk can't pass 300,000 replans a second.
+**While that limit holds, four nodes on one such disk can't pass about 280,000 replans a second,** which is 450 MB/s at 1,650 bytes each.

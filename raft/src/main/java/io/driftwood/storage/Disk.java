@@ -71,14 +71,6 @@ public interface Disk {
      */
     void write(IoQueue queue, String file, long offset, ByteBuffer from, boolean sync, Completion completion);
 
-    /**
-     * Makes a new, durable file of zeros without writing them, in the bulk queue. Its blocks are the file's own, but the first write to
-     * each costs the file system some work. Returns false, and does nothing, if this disk can't.
-     */
-    default boolean preallocate(String file, long bytes, Completion completion) {
-        return false;
-    }
-
     /** Gives back a file's space beyond a length, or with 0 removes it, in the bulk queue. It may not happen. */
     void shrink(String file, long bytes, Completion completion);
 

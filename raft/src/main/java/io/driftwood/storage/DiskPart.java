@@ -93,11 +93,6 @@ public final class DiskPart implements Disk {
     }
 
     @Override
-    public boolean preallocate(String file, long bytes, Completion completion) {
-        return whole.preallocate(name(file), bytes, completion);
-    }
-
-    @Override
     public void shrink(String file, long bytes, Completion completion) {
         whole.shrink(name(file), bytes, completion);
     }

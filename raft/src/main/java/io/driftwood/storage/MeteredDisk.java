@@ -151,10 +151,6 @@ final class MeteredDisk implements Disk {
     private Completion counted(IoQueue queue, Completion completion) {
         if (queue == IoQueue.LOG || queue == IoQueue.LOG_END) return completion;
         begun[queue.ordinal()]++;
-        return ending(queue, completion);
-    }
-
-    private Completion ending(IoQueue queue, Completion completion) {
         return (@Nullable String failure) -> {
             ended[queue.ordinal()]++;
             completion.completed(failure);
@@ -204,18 +200,6 @@ final class MeteredDisk implements Disk {
             if (isFull) quota.foundFull();
             completion.completed(failure);
         };
-    }
-
-    /** S8. Only where there is room as things are, since it makes none. */
-    @Override
-    public boolean preallocate(String file, long bytes, Completion completion) {
-        Entry entry = entry(file);
-        long mostBytes = Math.min(quota.limitBytes(), quota.ceilingBytes(IoQueue.BULK, entry.use));
-        if (entry.bytes > 0 || quota.isContested() || usedBytes + freeingBytes + bytes > mostBytes) return false;
-        if (!disk.preallocate(file, bytes, ending(IoQueue.BULK, owing(entry, 0, completion)))) return false;
-        begun[IoQueue.BULK.ordinal()]++;
-        resize(entry, bytes);
-        return true;
     }
 
     @Override

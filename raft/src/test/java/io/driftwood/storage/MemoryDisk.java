@@ -19,8 +19,6 @@ public final class MemoryDisk implements Disk {
     private final int blockBytes;
     private final SortedMap<String, byte[]> files;
     int reads;
-    long zeroedBytes;
-    boolean preallocates;
 
     /** How long a write of the record of the log's end takes. */
     long endLatencyNs = LATENCY_NS;
@@ -95,19 +93,12 @@ public final class MemoryDisk implements Disk {
 
     @Override
     public void write(IoQueue queue, String file, long offset, ByteBuffer from, boolean sync, Completion completion) {
-        if (queue == IoQueue.BULK && file.startsWith("log-")) zeroedBytes += from.limit();
         later(queue == IoQueue.LOG_END ? endLatencyNs : LATENCY_NS, completion, () -> {
             byte[] bytes = files.getOrDefault(file, EMPTY);
             if (bytes.length < offset + from.limit()) bytes = Arrays.copyOf(bytes, (int) offset + from.limit());
             from.get(0, bytes, (int) offset, from.limit());
             files.put(file, bytes);
         });
-    }
-
-    @Override
-    public boolean preallocate(String file, long bytes, Completion completion) {
-        if (preallocates) later(completion, () -> files.put(file, new byte[(int) bytes]));
-        return preallocates;
     }
 
     @Override

@@ -51,12 +51,7 @@ public final class FileDisk implements Disk, AutoCloseable {
     private final OpenFiles recovering;
     private final List<IoThread> threads;
     private final Map<IoQueue, AioQueue> aioQueues = new EnumMap<>(IoQueue.class);
-    private final ByteBuffer zeroBlock = aligned(BLOCK_BYTES);
     private @Nullable LinuxAio aio;
-
-    /** The file system may have no such call. Whatever the reason, zeros will do as well. */
-    private volatile boolean hasFailedToPreallocate;
-
     private boolean wasSealed;
     private boolean isClosed;
 
@@ -262,20 +257,6 @@ public final class FileDisk implements Disk, AutoCloseable {
         long otherBytes = threads.get(IoQueue.BULK.ordinal()).writes().bytes()
                 + threads.get(IoQueue.LOG_END.ordinal()).writes().bytes();
         return new DiskWrites(log.bytes() + otherBytes, log.syncs(), log.syncNs(), log.stalledNs());
-    }
-
-    /** Only for a log whose writes the loop submits. It could not submit one that needs new blocks. */
-    @Override
-    public boolean preallocate(String file, long bytes, Completion completion) {
-        if (aio == null || hasFailedToPreallocate) return false;
-        IoThread.Operation operation = files -> {
-            files.write(file, 0, zeroBlock, false);
-            hasFailedToPreallocate = !LinuxAio.preallocate(directory.resolve(file), bytes);
-            if (hasFailedToPreallocate) throw new IOException("its blocks can't be set aside");
-            files.write(file, 0, zeroBlock, true);
-        };
-        threads.get(IoQueue.BULK.ordinal()).submit(file, operation, completion);
-        return true;
     }
 
     @Override

@@ -28,7 +28,6 @@ final class LinuxAio implements AutoCloseable {
     private static final long IO_SETUP = 206;
     private static final long IO_DESTROY = 207;
     private static final long IO_SUBMIT = 209;
-    private static final long FALLOCATE = 285;
     private static final long EVENTFD2 = 290;
 
     private static final long O_WRONLY = 0x1;
@@ -62,7 +61,7 @@ final class LinuxAio implements AutoCloseable {
         static final MethodHandle SYSCALL = Linker.nativeLinker()
                 .downcallHandle(
                         find("syscall"),
-                        FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG),
+                        FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG),
                         Linker.Option.firstVariadicArg(1));
 
         /** The linker's own lookup goes straight to the C library, past any preloaded one that sees all of the JDK's other I/O. */
@@ -127,14 +126,6 @@ final class LinuxAio implements AutoCloseable {
         }
     }
 
-    /** Gives a file that exists blocks up to a length, which read as zeros, and says whether it could. It blocks. */
-    static boolean preallocate(Path file, long bytes) {
-        int fd = openFile(file);
-        boolean isDone = fd != NO_FILE && call(FALLOCATE, fd, 0, 0, bytes) == 0;
-        closeFile(fd);
-        return isDone;
-    }
-
     static void closeFile(int fd) {
         if (fd != NO_FILE) call(CLOSE, fd, 0, 0);
     }
@@ -178,12 +169,8 @@ final class LinuxAio implements AutoCloseable {
     }
 
     private static long call(long number, long first, long second, long third) {
-        return call(number, first, second, third, 0);
-    }
-
-    private static long call(long number, long first, long second, long third, long fourth) {
         try {
-            return (long) Libc.SYSCALL.invokeExact(number, first, second, third, fourth);
+            return (long) Libc.SYSCALL.invokeExact(number, first, second, third);
         } catch (Throwable e) {
             throw new IllegalStateException(e);
         }

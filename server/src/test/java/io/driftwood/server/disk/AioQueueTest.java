@@ -1,6 +1,5 @@
 package io.driftwood.server.disk;
 
-import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -62,21 +61,6 @@ class AioQueueTest implements Actor {
     void aFileStillGrows() throws Exception {
         for (int block = 0; block < 50; block++) assertEquals(Optional.empty(), write(IoQueue.LOG, block, block));
         for (int block = 0; block < 50; block++) assertEquals(block, firstByteOf(block));
-    }
-
-    @Test
-    void aPreallocatedFileReadsAsZerosAndKeepsWhatIsWrittenToIt() throws Exception {
-        int bytes = 50 * disk.blockBytes();
-        var done = new CompletableFuture<Optional<String>>();
-        loop.execute(() -> {
-            if (!disk.preallocate("file", bytes, failure -> done.complete(Optional.ofNullable(failure))))
-                done.complete(Optional.of("it was not tried"));
-        });
-        assertEquals(Optional.empty(), done.get());
-        assertArrayEquals(new byte[bytes], Files.readAllBytes(directory.resolve("file")));
-        for (int block = 0; block < 50; block++) assertEquals(Optional.empty(), write(IoQueue.LOG, block, block));
-        for (int block = 0; block < 50; block++) assertEquals(block, firstByteOf(block));
-        assertEquals(bytes, Files.size(directory.resolve("file")));
     }
 
     @Test
