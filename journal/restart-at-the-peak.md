@@ -1,6 +1,6 @@
 # A restart at 70% of the peak
 
-**Decision.** Each node still leads one shard, so **the aim of a p99 under 20 ms from 2 s after a kill is missed.** One survivor leads two shards until the restarted node takes its own back, and that takes over 12 s.
+**Decision.** Each node still leads one shard, so **the aim of a p99 under 20 ms from 2 s after a kill is missed.** One survivor leads two shards until the restarted node takes its own back, and that takes 12 s or more.
 
 **How we knew.** The [probes](time-on-eight-cores.md), at `90e1f76c` and 210,000 replans a second, with `--kill-at 2 --restart-at 6`. One run was on disk and one in memory.
 
@@ -26,3 +26,22 @@ With three for each node, a dead node's could go to three survivors. One run eac
 | 3 | 3.4, 8 | 1.5, 0.9, 0.5 |
 
 Elections take no account of load, so three still did not spread evenly. They cost every replan something, to help in a rare quarter of a minute. `--shards-per-node` remains for those who want that.
+
+## A quicker return
+
+Two changes were tried together, and taken out. While a node led nothing, its JIT could use the loop's core too (the commit "Let the JIT share the loop's core while a node leads nothing"). And a learner was sent the log
+twice as fast as it grew, so as to catch up in no longer than it had been away.
+
+| | with them | without |
+|---|---|---|
+| seconds from its first turn until all three shards had it as a voter, at 70,000 a second on a very crowded machine | 19, 19 | 24, 18 |
+| until the first did, at 227,000, with syncs of up to 99 and 77 ms | 23 | 23 |
+| calls missed in those two runs | 781,825 | 8,838 |
+
+So no gain was shown, and harm is not ruled out. The misses were not traced. Both runs had stalls of the disk, which the restarted node's writes add to. In both, that node stayed 650 to 780 MB behind for 10 s or more.
+
+## What is left
+
+- The three followers replay one after another, each reading through the others' records, and the shard that the node should lead is not first.
+- The lead comes back to a JVM that has never served a read, which costs [a second](repair-under-load.md#one-node-killed-and-restarted) with a p99 of 250 ms or more, and may come while the other two still fill the JIT's core.
+- More frequent checkpoints would shorten the replay, and [may spare the disk's stalls](unwritten-segments.md#not-built).

@@ -115,7 +115,6 @@ final class ServerLife {
         String trouble = credentials.trouble();
         if (!trouble.isEmpty()) latest.add(new HostWarning(true, trouble));
         warnings = List.copyOf(latest);
-        JvmTuning.noteLeading(node != null && node.leadsAny());
         loop.schedule(REVIEW_EVERY_NS, this::review);
     }
 

@@ -7,7 +7,6 @@ import org.slf4j.LoggerFactory;
 /** What a node does to a JVM that is its own, for as long as that lives. One that shares a JVM does none of it. */
 public final class JvmTuning {
     private static volatile boolean hasSpareCore;
-    private static volatile @Nullable ThreadPriorities priorities;
 
     private JvmTuning() {}
 
@@ -20,17 +19,11 @@ public final class JvmTuning {
                             MaxHeapSize.option(neededHeapBytes));
         // First, since afterwards each thread sees only its own cores.
         hasSpareCore = LinuxThreads.areVisible() && Runtime.getRuntime().availableProcessors() > loops;
-        priorities = new ThreadPriorities(loopCore, loops);
+        var _ = new ThreadPriorities(loopCore, loops);
         var _ = new SoftHeapLimit();
         MemoryReturner.start();
         HugeJavaHeap.start();
         Preloader.start();
-    }
-
-    /** Says whether the node leads any group just now. */
-    public static void noteLeading(boolean leads) {
-        ThreadPriorities own = priorities;
-        if (own != null) own.setLeading(leads);
     }
 
     /** Gives the main loop a thread for its writes, if the JVM is the node's own, and has a core that no loop needs. */

@@ -52,12 +52,9 @@ final class ThreadPriorities {
     /** With no core free of loops, the JIT would get a tenth of one under load, and a restarted node would stay slow for a minute. */
     private static final int MAX_NICENESS_AMONG_LOOPS = 3;
 
-    private static final String JIT = "Compiler";
-
     private final int loops;
     private final BitSet own = new BitSet();
     private final BitSet others = new BitSet();
-    private volatile boolean isLeading;
 
     /**
      * @param loopCore a core for the main loop, which only other loops may share
@@ -75,14 +72,6 @@ final class ThreadPriorities {
         Thread.ofPlatform().name(KEEPER).daemon().start(() -> keep(threads));
     }
 
-    /**
-     * While a node leads nothing, nobody waits for its loop alone, so the JIT may share that core. After a restart under load the other
-     * is full, with followers that replay their logs in code that has yet to be compiled (journal/restart-at-the-peak.md).
-     */
-    void setLeading(boolean leads) {
-        isLeading = leads;
-    }
-
     private void divide(BitSet allowed, int core) {
         if (core < 0 || !allowed.get(core) || allowed.cardinality() < 2)
             throw new IllegalArgumentException(
@@ -94,12 +83,7 @@ final class ThreadPriorities {
 
     /** A new thread inherits its parent's cores, its slice, and for a moment its name. So each is placed twice. */
     private void keep(LinuxThreads threads) {
-        boolean wasLeading = false;
         for (Set<Integer> seen = Set.of(), settled = Set.of(); ; LockSupport.parkNanos(LOOK_EVERY_NS)) {
-            if (wasLeading != isLeading) {
-                wasLeading = !wasLeading;
-                settled = Set.of();
-            }
             Set<Integer> ids = threads.ids();
             for (int thread : ids) if (!settled.contains(thread)) place(threads, thread);
             settled = seen;
@@ -116,7 +100,6 @@ final class ThreadPriorities {
         if (own.isEmpty()) return;
         BitSet cores = (BitSet) (isBrief || name.equals(LOOP) ? own : others).clone();
         if (name.equals(OTHER_LOOP) && loopsFillTheCores()) cores.or(own);
-        if (name.contains(JIT) && !isLeading) cores.or(own);
         threads.confine(thread, cores);
     }
 
