@@ -19,6 +19,7 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | [The mark off the loop](lent-marks.md) | The loop copies edges, and lends them with the mark bits to the second thread | The loop does about half of the mark's work. The disk's stalls hid what that does for the tail |
 | [Scanning on the second thread](scanning-off-the-loop.md) | A loan reads the heap itself, behind a sequence lock. With a table of where the nodes' time goes | Tracing takes 0.26 µs a replan of the loop, from 0.8. The nodes' total did not fall |
 | [Waiting cycles](waiting-cycles.md) | Wait for a silent shard where outages come and go, and end a mark across changes of leader | 3 to 9 full cycles in 400 s, against none. The fullest shard was 78 to 99%, so the target of 85 is missed |
+| [Waiting cycles](waiting-cycles.md) | Wait for a silent shard where outages come and go, and end a mark across changes of leader | The fullest shard stays within 85% in 11 seeds of 12, once shards are no longer added while nodes are away |
 | [The ration of short batches](rationed-marks.md) | 2,000 a second from each leader, in a cluster of any size | An idle cycle on 1,000 simulated nodes takes 0.9 s, against 10 |
 | [Gathered reports](gathered-reports.md) | In a large cluster one shard of each group logs a program's marks for the rest, and the coordinator names the leaders' terms | Reports' packets fall from 1.6 for a replan to 0.12, simulated |
 | [Deep graphs](deep-graphs.md) | Probe between sampled waypoints, and follow the shortcuts at one shard | A cycle beside a chain of a million went from 364 s to 5.2 |
@@ -182,8 +183,8 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | [Warming up](warming-up.md) | A node's JIT inlines less than usual | That halves its work, and costs 5% of the rate in an overload |
 | [Reaping within a turn](reaping.md) | A long turn takes the log's finished writes as it goes | 9% off the median near the limit, and nothing at lower rates |
 | [A loop outside its shards](cheaper-turns.md) | Fewer copies, kept send buffers, and huge pages for the Java heap | About 5% of the loop, and 5% of a shard's work |
-| [How cheap a packet can be](packet-floor.md) | Keep Netty, and the JDK's TLS in programs | C takes 7.3 µs where we take 9.4 |
-| [What TLS costs a node](tls-cost.md) | BoringSSL, and one buffer for all reads | Garbage fell from 182 to 54 MB/s |
+| [How cheap a packet can be](packet-floor.md) | Keep Netty, and the JDK's TLS in programs | C takes 7.3 µs where we take 9.4, and io_uring lost |
+| [What TLS costs a node](tls-cost.md) | BoringSSL, and one buffer for all reads | Garbage fell from 182 to 54 MB/s. `--tls` does 72 to 87% of the plain rate |
 | [A node's Java garbage](java-garbage.md) | Use objects again on every hot path, and count a commit ourselves | 7.0 MB/s, against 47 |
 | [Stalls](stalls.md) | Trace each slow turn and remove its cause; let the loop go ahead of the JVM's threads | With quicker reads, the rate within 10 ms went from under 40,000 to 135,000 |
 | [Prelinking](prelinking.md) | Turn lambdas into classes at build time | Nine of ten slow turns had loaded a class; afterwards none had |

@@ -41,3 +41,22 @@ So it does about 0.91 of the plain rate in an overload. In the first run the JIT
 
 It charges 10 µs at each end of a packet, and 5 for TLS. With 64 busy links we measured half of each. But among 400 nodes a turn has only a few packets, on cold sockets, and there the prices hold: a packet each way with TLS, a turn and a sleep come to 60 µs, against
 the 55 to 60 above. They were also [fitted to a real node](dear-packets.md). To halve them would flatter every simulated figure, with no change in the product.
+
+## In a real node that has little to batch
+
+Three nodes with TLS did 2,000 replans a second each, as among 400, with `-Ddriftwood.grouping=thrifty`. These are shares of one profile, on a shared Xeon, before [TLS went past Netty's handler](tls-cost.md#past-nettys-handler).
+
+| | a node's loop | a planner's |
+|---|--:|--:|
+| sending, in the kernel | 8.5% | 17% |
+| receiving | 4% | 5% |
+| waiting and being woken | 5% | 7% |
+| TLS | 14% | 17% |
+
+A packet already takes one system call at each end, and a turn about one to wait. So TLS was the only part to cut. On that machine C took 3.6 to 3.8 µs for both ends of a packet on one thread, and we take 8.7 to 9.3 to receive one and send one between two cores.
+
+- **io_uring lost.** Netty's, with a ring of buffers, ran once beside epoll in `LoopPrices`. A node took 12.7 µs against 10.3 on 64 links, 17.5 against 16.7 on one, and 31 against 29 for large frames. It takes a turn more for each exchange, for the write's completion.
+- **Two nodes already share one connection** (`ConnectionDeduper`), whatever [an earlier entry](relays-through-stalls.md) supposed. Under load, `ss` showed under ten segments on the other.
+- But in that run 23% of the segments that the listening ends sent were still bare acknowledgements. The profile has the kernel send them from within our read, a moment before our own frames could have carried them. That is 1.6% of a node's loop, and a whole packet to a network that is short of them. Nothing was tried.
+
+No price in the simulator changed.

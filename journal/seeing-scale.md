@@ -42,3 +42,21 @@ The last two of those were run only at 100, at the same rate for each node, sinc
 - At 1 ms the background line's mean wait rose from 6 ms in the warm-up to 16, and the run ended before it had levelled off. A replan there makes 1.6 further reads, which convoys save it on a near network.
 - The 1,000 nodes' heap is tiny, so its cycle says only that reports and marks end. That run took 35 minutes, on most of one core.
 - The restarts' victims are random, so outages overlap far more than they would among 400 nodes. An earlier study with other victims saw one cycle.
+
+## At their real sizes
+
+The same commands, with 256 orders for each node, one seed, and a quarter of a second to a second and a half measured. [results/simulated-latency.csv](../results/simulated-latency.csv) has each run and its commit. No price changed.
+A run of 400 nodes needs a heap of 14 GiB, and took 10 to 28 minutes on a crowded machine. One of 1,000 only just fits in 21, and took 23.
+
+| | target | p50 / p99 / p99.9, ms | |
+|---|---|---|---|
+| 400 nodes, with stalls | a p99 of 10 | 2.7 / 8.1 / 22 | Met, in two runs |
+| twice the rate | 10 | 3.4 / 6.4 / 46 | Met over 0.6 s. An earlier run's two quarters of a second had 11.3 and 8.3 |
+| a round trip of 1 ms | 10 | 5.4 / 7.4 / 10.5 | Met. Nothing is relayed, and no link waits |
+| 1,000 nodes | planners 60% busy, a cycle in 2 s | 2.6 / 5.5 / 6.8 | Met in the mean: each of a planner's two loops is 56% busy, and the busiest 61%. A cycle took 348 ms |
+| restarts | 85% | | [Met by 11 seeds of 12](waiting-cycles.md#the-shards-that-were-added) |
+
+- **Twice the rate has no margin.** The busiest node is 100% busy, and the slowest 0.1% wait 46 ms in every stretch. I take it to be the home of the hottest order, which gets 7,000 replans a second on top of its node's 4,166, each in packets of its own. The simulator does not say which node it is.
+  That node has under 1% of the calls, so the p99 lies just below its queue, and swings. One order can't be split, and no fix was tried.
+- **With a round trip of 1 ms, a tenth of the load is slower than all of it:** 7.3 / 15.1. That second is the first after loading, when homes have no copies, and a light load has no convoys either. Which of the two it is was not traced.
+- The 0.8 s in which the rate rises tenfold had a p99 of 10, 44, 12 and 22 ms in those four rows.

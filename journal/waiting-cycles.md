@@ -1,7 +1,7 @@
 # A cycle outlasts an absent shard
 
-**Decision.** Once an outage of a shard has ended, cycles wait for the next, for twice as long (Q8). A mark can end though leaders change between its two waves (G18). Cycles now go on where nodes keep restarting,
-but **the target of 85% is missed:** one seed in six meets it.
+**Decision.** Once an outage of a shard has ended, cycles wait for the next, for twice as long (Q8). A mark can end though leaders change between its two waves (G18). Shards are not added in haste while a node is away.
+Cycles now go on where nodes keep restarting, and **11 seeds of 12 meet the target of 85%.** The other reaches 89.
 
 **The problem.** `./driftwood simulate --scale 24 --restarts 15 --seed S` takes a node down for 15 s in every 5. Any shard that was silent for 6 s abandoned the cycle, and every return broke the outage boundary.
 No full cycle ended in 400 s, and a shard was 99% full.
@@ -42,9 +42,29 @@ The model passed 100,000 runs with the rule, and freed a live object in 36 witho
 
 A wave that has had to wait is completed by asking only the active shards again. An idle leader trims its remote SATB queue, or its successor would send it all again, and every log would seem to have news.
 
+## The shards that were added
+
+That left one seed in six within the target, and I set out to make the mark's progress outlast leaders: G10 logs nothing while any destination is silent, so each new leader begins again. First I had `--trace` print each second, and wrote a model of the outages alone.
+
+- The 24 nodes are eight trios. A trio that has lost two is away until all three are up together, as [it must be](restart-safety.md). So some shard is away for 53% of the time, for up to a minute or more.
+- In the model, cycles with today's stages, four rounds of marks and four waves met 85% in 91% of 300 seeds. Ending a mark with no wave at all gave 99%. **So the stages were not what missed the target.**
+- The traces had 60 to 108 shards. At 75% of the cap, though that was garbage, every node was given one more. Three nodes were away, so the new shards could not keep to trios, and nearly any two restarts then took some shard down.
+  Each node that came back had missed that round, and its one cramped shard brought another round for all.
+
+Now that waits for seven eighths of the cap while any node is away, and a node that missed a round gets only its own shard. New shards open only between cycles, so during a waiting one they were of no use anyway.
+The price is that a heap which really grows while a node is down has 384 MiB of a shard's 3 GiB to spare, and not 768. To go by what a full cycle kept would be more exact, but blind for as long as none ends.
+
+| seed | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 | 11 | 12 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| before, at `90e1f76c` | 99 | 87 | | | | | | | | | | |
+| growth is put off | 84 | 79 | 79 | 78 | 79 | 79 | 80 | 79 | 90 | 75 | 73 | 78 |
+| and a cycle waits for as long as it had run | 84 | 79 | 80 | 76 | 77 | 78 | 81 | 80 | 89 | 79 | 74 | 78 |
+
+The last row's rule came from 400 real nodes, where the first silence of 2 s abandoned a mark of 45 s. It is the usual answer to renting or buying: wait until that has cost what giving up would. It makes no difference here.
+
 ## What is left
 
-Three of the 21 nodes are always down, and neighbours share three shards. A shard that has lost two members was seen to stay away for 70 s, and for minutes on end some shard is. A cycle has five stages that each need every shard, and its marks go back and forth.
-Above 75% the planner also adds shards, up to 100 here, which makes an absence likelier still. To go on, a shard that is back would have to catch up with a stage while the others go ahead. Among 400 nodes outages overlap far less, but that was not run.
+In seed 9 no full cycle ended for 164 s. One was abandoned after a wait of 33 s, 7 s before its shards came back, and the next met four outages in its mark. Logging the marks that a silent shard has not acknowledged, so that G10 could go on, might shorten such a mark. It was not built.
+Among 400 nodes outages overlap far less, but that was not run.
 
 Seeds do not reach a mark that is polled while it waits: the planted bug `mark-ends-without-awaited-shard` survived a few hundred, so a unit test catches it.
