@@ -467,6 +467,8 @@ final class Attempt<T extends @Nullable Object> extends Workspace
             if (!(failure instanceof ConflictException)) withdrawClaim();
             else prepareForNext();
             if (!retries) leases.releaseAll();
+            // X17. Its guards have shown that what it followed has committed, though that reply may be yet to come.
+            if (failure == null) owner.unconfirmed = null;
             if (failure != null) owner.fail();
             // An attempt holds all that it has read, which should not wait for the JVM's collector without need.
             else if (!ResultHandles.mayBeIn(value)) scope.adopt(owner);

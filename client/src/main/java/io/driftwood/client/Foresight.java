@@ -16,6 +16,7 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +30,7 @@ final class Foresight {
     /** The new objects that it knows of, whose commits may still lose. It does not change once the attempt has begun. */
     private final Map<Long, Unconfirmed> unconfirmed = new LinkedHashMap<>();
 
-    private record Unconfirmed(byte[] image, SentCommit madeBy) {}
+    private record Unconfirmed(byte[] image, BooleanSupplier isMade) {}
 
     /** The parts of one object that are known. */
     private static final class Known {
@@ -54,7 +55,7 @@ final class Foresight {
         Map<Long, Unconfirmed> made = new LinkedHashMap<>();
         for (int name = 0; name < sent.blanks.length; name++) {
             byte[] image = withIds(sent.changes.created().image(name).clone(), sent.blanks);
-            made.put(sent.blanks[name], new Unconfirmed(image, sent));
+            made.put(sent.blanks[name], new Unconfirmed(image, sent.success()));
         }
         next.addThoseInReach(made, itsOwn == null ? Map.of() : itsOwn.unconfirmed);
         return next;
@@ -128,10 +129,10 @@ final class Foresight {
         Deque<Long> toVisit = references();
         for (Long id = toVisit.poll(); id != null; id = toVisit.poll()) {
             Unconfirmed made = latest.getOrDefault(id, earlier.get(id));
-            if (made == null || made.madeBy.hasCommitted() || unconfirmed.containsKey(id)) continue;
+            if (made == null || made.isMade.getAsBoolean() || unconfirmed.containsKey(id)) continue;
             Known known = known(id);
             if (known.image == null) known.image = made.image;
-            unconfirmed.put(id, new Unconfirmed(known.image, made.madeBy));
+            unconfirmed.put(id, new Unconfirmed(known.image, made.isMade));
             addEdges(known.image, toVisit);
         }
     }
@@ -160,7 +161,7 @@ final class Foresight {
 
     boolean isUnconfirmed(long id) {
         Unconfirmed made = unconfirmed.get(id);
-        return made != null && !made.madeBy.hasCommitted();
+        return made != null && !made.isMade.getAsBoolean();
     }
 
     /** A table is shown only once, since one who has come to the wrong node of a tree may come back when it has changed. */

@@ -14,6 +14,7 @@ import io.driftwood.client.Transaction;
 import io.driftwood.client.View;
 import io.driftwood.simulator.ContentionScene.Calls;
 import io.driftwood.simulator.ContentionScene.Program;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -102,6 +103,30 @@ class FollowingTest {
             scene.runFor(2);
             assertEquals(0, pushes.refused + pushes.unknown, pushes::toString);
             assertTrue(pushes.done() > 100, pushes::toString);
+        }
+    }
+
+    /** A line of followers has no end while one program keeps an object busy. */
+    @Test
+    void aFollowerKeepsNothingOfThoseLongBeforeIt() {
+        try (var scene = new ContentionScene(1, MS, 1)) {
+            Ref head = scene.program.cells.getFirst();
+            scene.await(heap(scene.program).transact(tx -> {
+                tx.grow(head, 1, 1, 0);
+                return completedFuture(true);
+            }));
+            List<WeakReference<View>> readings = new ArrayList<>();
+            scene.new Calls(heap -> heap.transact(tx -> tx.readAsync(head, ReadPath.along(0))
+                            .thenApply(view -> {
+                                readings.add(new WeakReference<>(view));
+                                tx.setRef(head, 0, tx.create(Draft.of().longs(7).immutable()));
+                                return true;
+                            })))
+                    .by(64, 0);
+            scene.world.runFor(400 * MS);
+            System.gc();
+            long kept = readings.stream().filter(each -> !each.refersTo(null)).count();
+            assertTrue(readings.size() > 2000 && kept < 500, () -> kept + " of " + readings.size());
         }
     }
 

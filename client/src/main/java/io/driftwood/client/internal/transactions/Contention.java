@@ -370,6 +370,8 @@ public final class Contention {
         /** The transaction has ended, or goes on elsewhere. */
         public void leave() {
             followed = null;
+            // Its timers keep it until its deadline.
+            committing = null;
             withdraw();
             leaveQueues();
         }

@@ -1,6 +1,8 @@
 package io.driftwood.client.internal.transactions;
 
 import io.driftwood.client.internal.roots.RootSet;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +23,7 @@ public final class SentCommit {
     final RootSet rootSet;
 
     private final Line line;
-    private volatile boolean hasCommitted;
+    private final AtomicBoolean hasCommitted = new AtomicBoolean();
 
     /** Whether a follower may have handles on its blanks. */
     boolean isFollowed;
@@ -39,13 +41,17 @@ public final class SentCommit {
         line = before == null ? new Line() : before.line;
     }
 
-    /** Any thread may ask. */
-    public boolean hasCommitted() {
-        return hasCommitted;
+    boolean hasCommitted() {
+        return hasCommitted.get();
+    }
+
+    /** The same for any thread, and for a follower to keep. If each kept this whole, no attempt in a line would ever be garbage. */
+    public BooleanSupplier success() {
+        return hasCommitted::get;
     }
 
     void committed() {
-        hasCommitted = true;
+        hasCommitted.set(true);
     }
 
     /** Or it may have. */
@@ -55,7 +61,7 @@ public final class SentCommit {
 
     /** Whether it has lost, or as a rule will, behind one that has. */
     boolean isDoomed() {
-        return line.isBroken && !hasCommitted;
+        return line.isBroken && !hasCommitted();
     }
 
     boolean canBeFollowed() {
