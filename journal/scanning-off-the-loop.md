@@ -25,13 +25,26 @@ I had expected the last to waste a quarter of the scan in waiting. It does not s
 - **The loop takes the work back later:** only when loans are behind by a thirty-second of the heap. That was not timed by itself.
 - Wide objects, and a batch that was shut out for 8,192 steps, are still copied by the loop.
 
-**I missed one writer.** The heap closes the gate in the two methods that every change passes through. But a checkpoint writes the cells of unwritten blanks as it reads them, outside both. It was found by an independent reading, within a quarter of an hour of the push.
+**I missed one writer** ([the bug](bugs/checkpoint-writes-under-a-scan.md)). The heap closes the gate in the two methods that every change passes through. But a checkpoint writes the cells of unwritten blanks as it reads them, outside both. It was found by an independent reading, within a quarter of an hour of the push.
 
 `loan-outlasts-cycle` stopped being caught, since a late loan now does only what the new one would, unless it truly races. `TracerTest` now asks that it touch nothing at all.
 
+## A cheaper mark
+
+`ReplanCost`'s mark, in ns for a replan, with the builds [on one core at once](bundles.md#each-change), three times.
+
+| | | |
+|---|---|---|
+| before | 3,100; 2,983; 2,883 | |
+| shades are sifted by counting, and the filter has no `BitSet` (`d8eb65f3`) | 2,749; 2,800; 2,681 | 7% |
+| and the cursor goes on from the end of a batch, not from its start (`c9486e0e`) | 2,465; 2,506; 2,420 | 10% more |
+
+It went back because objects were thought to lie beside those that point to them. After churn few do, and a second pass finds one or two in a word, where the next round finds many.
+On `MarkCost`'s freshly loaded heap the two together took an object from about 140 ns to 118. To fetch 512 objects at a time, or to ask nothing about what is skipped, changed nothing in a second series.
+
 ## Measured
 
-A quiet machine of 32 cores (EPYC), on disk, in turn with `98f9dd6a`. The new code has [bundles](bundles.md) too. Every answer was right.
+A quiet machine of 32 cores (EPYC), on disk, in turn with `98f9dd6a`. The new code has [bundles](bundles.md) too, but not the cheaper mark. Every answer was right.
 
 ```sh
 ./driftwood bench --plain --node-cores 0-7 --planner-cores 8-15 --step rate=290000,warm-up=15,seconds=5 --rate 350000 --warm-up 2 --seconds 7
