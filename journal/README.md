@@ -39,6 +39,7 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | [What is left of applying and reading](apply-and-read-misses.md) | Prefetch blanks too | A third of each is waiting for memory, and the rest is flat |
 | [Adds within bounds](escrow.md) | Prepared adds share a field through an escrow | Over 14,000 commits a second on one vessel, from 56 |
 | [Queueing inside the program](own-queues.md) | A loser waits in its own loop, and the shard that it lost at becomes the home | 256 callers of a counter make 2 attempts for each commit, from 52 |
+| [Following a commit](following.md) | The next in a queue reads what the last will write, and a retry reads ahead | One sync serves many turns at a key |
 | [Handing an object on](handing-over.md) | Wake the next claimant early | 16 programs on a counter commit half as much again; standing-queue stays open |
 | [A replan that books](booking-replan.md) | It commits in two rounds, and never waits for room to prepare while it holds some | The aim of 10 ms is missed |
 | [Deliveries wait for an entry](riding-deliveries.md) | New objects wait up to 2 ms at their destination, and decisions go at once | 16.5 packets for a replan among 40 simulated nodes, from 18.4 |
@@ -197,6 +198,7 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | [A steadier search](steady-search.md) | Walk a staircase of probes, and do not bisect | One bad probe moved the answer by a third |
 | [Applying a plain replan](applying-a-replan.md) | Trim the one path for commits | It gained 8% of applying; a throwaway with no generality gained 29%, and the aim was 40% |
 | [The lock table](lock-table.md) | Pooled rows and pairing heaps, and keys that are searched in place | The indexed replan's log is applied in 0.59 of the time |
+| [A real planner's targets](planner-targets.md) | Each target, its figure, and the cause of each miss | |
 | [Decoding an entry once](decode-once.md) | The look-ahead skips the references of puts | It gained 9 to 11% of applying, and five other designs gained nothing |
 | [Routes that hold](routes-hold.md) | Urgent links get three turns in four, and patience counts the line | On 400 simulated routers, p99 fell from 175 ms to 61 |
 | [Relays through stalls](relays-through-stalls.md) | A silent relay is replaced by the next, with no wait for a ping | 400 real nodes still collapsed; in the simulation that shows it, a node's question fell from 509 ms to 67 |

@@ -52,3 +52,14 @@ and end at an empty bucket, so the separate filter has gone. Open addressing was
 
 In `PrepareCost indexed`: searches 26% of applying, of which half is waiting for memory; locks 20%; rewriting leaves 13%. A key is still searched for three times, by its guard, its edit and its decision.
 One operation that both guards and edits would save one search and one lock, perhaps 10%, and needs a new code in the protocol.
+
+## A second pass
+
+On a running cluster, taking, checking and releasing locks was 28% of the nodes' time. I took that for the JVM's barriers and repeated searches. Each figure is from a busy Xeon, and the replies and digests were the same.
+
+| | `PrepareCost indexed`, side by side | on a cluster |
+|---|---|---|
+| Rows of ints, one for an object and its keys, that a lock remembers; no lock for a guard that a write of its key covers | 14.4 and 15.1 µs, from 14.8 and 15.5 | 25% of the nodes' time, in one profile |
+| An edit takes its key's place from the guard's search, with no new operation | 17.5 µs, from 18.3, in one run | |
+
+**So that was a wrong guess, and together they gain about 7%.** The time moved to whichever load first touches a row. A replan's seven leaves pass through the cache twice on each member, and push the rows out.
