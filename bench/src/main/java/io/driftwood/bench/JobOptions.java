@@ -136,12 +136,12 @@ final class JobOptions {
         return seeds.isEmpty();
     }
 
-    /** A planner is one busy thread, and a blocking one is two. */
+    /** A planner is one busy thread, and each lengthens every node's turn, so fewer than the cores is quicker. A blocking one is two. */
     int localPlanners() {
         if (planners >= 0) return planners;
         int cores = plannerCores.isEmpty()
                 ? Runtime.getRuntime().availableProcessors() / (startsCluster() ? 8 : 1)
-                : CoreSet.parse(plannerCores).size() / (blocking ? 2 : 1);
+                : CoreSet.parse(plannerCores).size() * (blocking ? 2 : 3) / 4;
         return Math.max(2, cores);
     }
 
