@@ -65,16 +65,20 @@ final class ReadRecords {
     }
 
     Object addObject(@Nullable Object first, Object record) {
-        Ref handle = Slot.toRef(first);
+        Ref handle = refIn(first);
         if (handle == null || !handle.tieTo(record)) add(record);
         return record;
+    }
+
+    private static @Nullable Ref refIn(@Nullable Object component) {
+        return component instanceof Handle<?> handle ? handle.ref() : (Ref) component;
     }
 
     private @Nullable Ref firstHandleOf(Object record) {
         if (firstHandle == null) return null;
         try {
             Object value = firstHandle.invokeExact(record);
-            return Slot.toRef(value);
+            return refIn(value);
         } catch (Error e) {
             throw e;
         } catch (Throwable e) {
