@@ -166,7 +166,7 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | [A planner's CPU](planner-cpu.md) | Shenandoah, a bound on what is in flight, and no linger by default | 11.6 to 14.3 µs a replan, from 31 |
 | [A busy client spaces its turns](lingering.md) | Linger for a quarter of a round trip, and keep a turn's work within the cache | An object that is touched again after 8 MB of others costs 130 ns |
 | [One object for an attempt](one-attempt.md) | An `Attempt` extends its body's `Workspace`, and open calls are listed without a lock. No arena | A replan costs its planner about a tenth less; the aim of 8 µs was missed |
-| [A planner's replan is mostly instructions](planner-instructions.md) | Linger for up to 1 ms, run a planner on each core, and let receives share requests | Half to three quarters of a step's time remains with everything in the cache; the aim of 8 µs was missed |
+| [A planner's replan is mostly instructions](planner-instructions.md) | Linger for up to 1 ms, and let receives share requests | Half to three quarters of a step's time remains with everything in the cache; the aim of 8 µs was missed |
 | [What a replan costs its client](client-cost.md) | Encode records straight into images, and have the JIT inline less | The compiler had 36% of a planner's core after 25 s of load |
 | [Indexes are data](indexes-are-data.md) | An index's keys follow from stored bytes and a declared path, and no user code runs | Each check of a lambda bred another wrong answer |
 | [Records with no class, and Python](classless-values.md) | Open the ordinary map by its own declaration, and run the Java client as Python's child | Indexes, roots and commits keep one implementation |

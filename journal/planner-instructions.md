@@ -1,9 +1,9 @@
 # A planner's replan is mostly instructions
 
-**Decision.** A busy client lingers for up to 1 ms unless its commits hold locks, the bench runs a planner on each core, receives share their requests, and virtual threads' timer has a lookout of its own.
-Four small cuts stay. **The aim, 8 µs of a planner for a replan, was missed:** near the cluster's limit it takes about 12, where it took 15 to 16.
+**Decision.** A busy client lingers for up to 1 ms unless its commits hold locks, receives share their requests, and virtual threads' timer has a lookout of its own.
+Four small cuts stay. **The aim, 8 µs of a planner for a replan, was missed:** near the cluster's limit it takes 11 to 13, and [timed in turn](#all-together) the plain replan showed no gain.
 
-**The problem.** Six planners on eight cores were full at 320,000 to 350,000 replans a second, before the nodes were. [Three](planner-cpu.md) [earlier](client-cost.md) [passes](one-attempt.md) had found a flat profile, and blamed the cache.
+**The problem.** In a first run, with data in memory, six planners on eight cores seemed full at 320,000 to 350,000 replans a second. [Three](planner-cpu.md) [earlier](client-cost.md) [passes](one-attempt.md) had found a flat profile, and blamed the cache.
 
 ## Where the microseconds go
 
@@ -101,3 +101,31 @@ A blocking replan took 28 µs in a profile, half on the loop and half on the car
 0.5 for a conflict's stack trace.
 
 The shared timer changed hands whenever its keeper was answered, and roused every sleeper twice a second. With a lookout of its own (`735bfb19`), a replan took 18.05 µs against 19.18, in one run of 100 turns each. The four cuts above did not show there (18.94 without them).
+
+## All together
+
+`77d659aa` and `4ef5a24c` in turn, on the quiet EPYC, with data on disk. Every audit passed. **The later build also had eight planners in place of six,** which hides what the rest gains by itself.
+
+```sh
+./driftwood bench --plain --orders-per-node 100000 --node-cores 0-7 --planner-cores 8-15 --step=rate=180000,warm-up=13,seconds=1 \
+    --step=rate={100,300,360,420}000,warm-up=1,seconds=3 --rate 1000 --warm-up 0 --seconds 1
+```
+
+| p50 / p99, ms | before | after | the planners' cores, before | after |
+|---|---|---|---|---|
+| 100,000 | 2.3 / 4.2, 2.2 / 4.0, 1.8 / 3.3 | 2.4 / 6.0, 2.3 / 6.8, 2.4 / 6.4 | 4.3 to 4.8 | 5.3 to 5.6 |
+| 300,000 | 4.2 / 8.7, 4.4 / 9.0, 3.5 / 9.0 | 4.7 / 12.0, 3.5 / 9.8, 4.1 / 9.5 | 4.1 to 4.3 | 4.6 to 4.7 |
+| 360,000 | 4.9 / 54, 6.3 / 19, 3.9 / 15 | 5.8 / 15, 4.2 / 8.9, 4.5 / 20 | 4.2 to 4.9 | 4.3 to 4.6 |
+| 420,000 | 5.9 / 31, 6.1 / 18, 4.2 / 79 | missed, 5.2 / 28, missed | 4.7 to 4.9 | 4.9 to 6.9 |
+
+**A planner on each core lost** (`4ef5a24c`, taken back by `a5bdcf25`). I had chosen it from the linger's runs, which were not in turn and met stalls of the disk. Eight send more packets, and probably suffer from sharing
+their one core with the compiler. Six have a fifth of their time to spare at 420,000, so there **the nodes are the limit.** Six planners with the other changes were not timed in turn.
+
+One pair each, with steps of the same kind. Both builds had four blocking planners.
+
+| p99, ms | before | after |
+|---|---|---|
+| `--blocking` at 240,000, 300,000 and 360,000 | 9.7, 21, 90 | 8.6, 14, 16 |
+| the full mix at 200,000, 250,000 and 300,000 | 9.9, 22, 25 | 12, 13, 30 |
+
+Within 10 ms, plain replans reach 300,000 or a little more, blocking ones 240,000 to 300,000, and the mix about 200,000. So blocking calls are near their 85%, which these steps are too coarse to show, and the mix is at about two thirds.
