@@ -24,7 +24,8 @@ import org.slf4j.LoggerFactory;
  *       does. The first to be welcomed is kept.
  *   <li>Last comes the address from which the node itself has a connection to us, which needs no DNS at all.
  *   <li>A node that goes by another name may have taken an address that ours has given up. That connection would never fail, so
- *       it is kept only for as long as the name leads there.
+ *       it is kept only for as long as the name leads there, and never if the map has both names. DNS may be stale for long, and a
+ *       link whose pings are answered takes no detour (N6).
  * </ol>
  */
 final class DialedLink extends SocketLink {
@@ -54,10 +55,11 @@ final class DialedLink extends SocketLink {
     /** While it is turned away, it shows in turn the current token and the last that was welcomed. */
     private boolean showsWelcomedToken;
 
-    /** Whether a node has ever answered that calls itself by this very address, and whether the one that is connected does. */
+    /** Whether a node has ever answered that calls itself by this very address. */
     private boolean isANodesOwnName;
 
-    private boolean hasReachedThatNode;
+    /** What the node that is connected calls itself. */
+    private String reached = "";
 
     DialedLink(SocketContext context, String address, Consumer<Attempt> dialer) {
         super(context, Role.NODE);
@@ -149,7 +151,7 @@ final class DialedLink extends SocketLink {
 
     private void lookedUp() {
         if (round != null) round.goOn();
-        else if (connection != null && !hasReachedThatNode && !nameLeadsTo(lastGood)) connection.close();
+        else if (connection != null && !reached.equals(address) && !nameLeadsTo(lastGood)) connection.close();
     }
 
     private boolean nameLeadsTo(@Nullable InetAddress host) {
@@ -243,7 +245,7 @@ final class DialedLink extends SocketLink {
 
         /** A node of this name has welcomed it. If this is true, the link is to be opened with it at once. */
         boolean isKept(String advertised, String itsCluster, long itsClusterId) {
-            if (round != of) return false;
+            if (round != of || context.names.areTwoNodes(address, advertised)) return false;
             boolean isThatNode = advertised.equals(address);
             // Step 4. A name that was a node's own is far likelier to have moved than to be spelt anew.
             boolean isInDoubt = name != null && isANodesOwnName && !name.isFresh();
@@ -252,7 +254,7 @@ final class DialedLink extends SocketLink {
             cluster = itsCluster;
             clusterId = itsClusterId;
             lastGood = to.getAddress();
-            hasReachedThatNode = isThatNode;
+            reached = advertised;
             isANodesOwnName |= isThatNode;
             return true;
         }
@@ -265,14 +267,16 @@ final class DialedLink extends SocketLink {
         wanted = false;
         backoffNs = MIN_BACKOFF_NS;
         lastRefusal = "";
-        if (name != null && !hasReachedThatNode) watch(name, opened, KnownName.LOOK_UP_EVERY_NS);
+        if (name != null && !reached.equals(address)) watch(name, opened, KnownName.LOOK_UP_EVERY_NS);
     }
 
     private void watch(KnownName watched, LinkConnection open, long gapNs) {
         context.loop.schedule(gapNs, () -> {
             if (connection != open) return;
             watched.refresh();
-            watch(watched, open, Math.min(2 * gapNs, MAX_WATCH_GAP_NS));
+            // A seed is dialled before there is a map.
+            if (context.names.areTwoNodes(address, reached)) open.close();
+            else watch(watched, open, Math.min(2 * gapNs, MAX_WATCH_GAP_NS));
         });
     }
 

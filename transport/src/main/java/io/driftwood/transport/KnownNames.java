@@ -2,8 +2,10 @@ package io.driftwood.transport;
 
 import io.netty.util.NetUtil;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +16,7 @@ final class KnownNames {
 
     private final LoopCallbacks loop;
     private final Map<String, KnownName> byName = new HashMap<>();
+    private final Set<String> ofNodes = new HashSet<>();
     private @Nullable NameService service;
     private long nextExpectedNs = System.nanoTime();
 
@@ -29,8 +32,20 @@ final class KnownNames {
         return byName.computeIfAbsent(name, host -> new KnownName(host, loop, book, this::lookUp));
     }
 
+    void expectNodeAt(String address) {
+        Address.ifNamed(address).ifPresent(named -> {
+            ofNodes.add(address);
+            expect(named.host());
+        });
+    }
+
+    /** Whether maps have listed a node under each of these names, so that neither is another spelling of the other. */
+    boolean areTwoNodes(String address, String other) {
+        return !address.equals(other) && ofNodes.contains(address) && ofNodes.contains(other);
+    }
+
     /** Learns its addresses soon, since DNS may be out by the time that they are first needed. */
-    void expect(String name) {
+    private void expect(String name) {
         KnownName known = of(name);
         if (!known.addresses().isEmpty()) return;
         long nowNs = System.nanoTime();
@@ -42,6 +57,7 @@ final class KnownNames {
     }
 
     List<String> resolved(Address named) {
+        expect(named.host());
         return book.get(named.host()).stream()
                 .map(number -> new Address(NetUtil.toAddressString(number), named.port()).toString())
                 .toList();

@@ -232,6 +232,30 @@ class NamesTest {
         assertEquals(3, ask(client, "a.test"));
     }
 
+    /** While that node answered its pings, the link took no detour, and calls failed until DNS had caught up. */
+    @Test
+    void aNodeOfTheMapNeverStandsInForAnotherThoughDnsSaysSo() throws Exception {
+        EventLoop client = client();
+        node(2, "b.test");
+        node(3, "a.test");
+        dns.set("a.test", "127.0.0.2");
+        assertEquals(2, ask(client, "a.test"));
+        client.execute(() -> {
+            client.expect("a.test:" + port);
+            client.expect("b.test:" + port);
+        });
+        do {
+            answers.clear();
+            send(client, "a.test");
+        } while (answers.poll(500, MILLISECONDS) != null);
+        for (int i = 0; i < 15; i++) {
+            send(client, "a.test");
+            assertNull(answers.poll(100, MILLISECONDS));
+        }
+        dns.set("a.test", "127.0.0.3");
+        assertEquals(3, ask(client, "a.test"));
+    }
+
     /** Two nodes have changed places, and the first answer of DNS is an old one. */
     @Test
     void aLinkThatHasReachedAnotherNodeFollowsItsName() throws Exception {

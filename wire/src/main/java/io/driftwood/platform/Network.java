@@ -8,10 +8,10 @@ public interface Network {
     /** The one outgoing link to {@code host:port}. It connects when first used, and again after any failure. */
     Link link(String address);
 
-    /** A link to this address may be needed some day. What it will need, such as what a name stands for, can be learnt now. */
+    /** The map lists a node at this address. What a link to it will need, such as what a name stands for, can be learnt now. */
     default void expect(String address) {}
 
-    /** The same address with numbers for its name, as far as those have been learnt. */
+    /** The same address with numbers for its name, as far as those have been learnt. If none has, they are sought. */
     default List<String> resolved(String address) {
         return List.of();
     }

@@ -235,7 +235,6 @@ public final class Seeds {
     }
 
     private Stream<String> spellings(String address) {
-        network.expect(address);
         return Stream.concat(Stream.of(address), network.resolved(address).stream());
     }
 
