@@ -37,8 +37,8 @@ class CrowdedMachinesTest {
     @Test
     void aShardIsHandedBackAfterItsMarkAndNotDuringIt() {
         Tuning slowMarks = Tuning.PRODUCTION.withSlowMarks(MS);
-        CostModel longTurns = CostModel.ORDINARY.with(new CostModel.Overheads(MS, 0, 0, 0));
-        try (var timed = new TimedCluster(4, 1, 1024, longTurns, 1, UnaryOperator.identity(), slowMarks)) {
+        CostModel longTurns = CostModel.ORDINARY.with(new CostModel.Overheads(4 * MS, 0, 0, 0));
+        try (var timed = new TimedCluster(4, 1, 2048, longTurns, 1, UnaryOperator.identity(), slowMarks)) {
             int shard = timed.cluster.openShards()[3];
             Machine first = requireNonNull(timed.cluster.leaderOf(shard));
             assertNotSame(timed.cluster.leaderOf(Refs.DIRECTORY), first);
