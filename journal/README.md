@@ -90,6 +90,7 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | entry | decision | what decided it |
 |---|---|---|
 | [Names in DNS](dns.md) | Dial what a name last stood for, and look it up meanwhile, past the JVM's cache | With DNS out, two stalls stopped every write |
+| [Kubernetes](kubernetes.md) | A chart and a script, tested against the real control plane with stale DNS and reused addresses | With equal lags all passed; with a staler program, an upgrade failed 32 calls |
 | [Forming a cluster](cluster-formation.md) | Found only on an operator's order, when every seed says that it has no map. A node joins only the cluster that it names | Seeds that had lost their disks founded a second cluster, and two neighbours merged |
 | [Converting stored data](converting.md) | The release's own jars replay each copy, and describe it in a form that is free of any layout | Replaying old entries in the node tied every later change to every earlier format |
 | [The first release's data](format-2.md) | `convert` brings the shards over, and the client migrates each collection when it is first opened | A map's entries change shards, and a conversion sees one shard at a time |

@@ -27,7 +27,7 @@ four slow names held up every handshake, a dead first address hid the rest, and 
 - **Names in the map are looked up before they are needed**, 40 a second. Links are made lazily, so the follower that takes over in an outage may never have been dialled.
   They are not refreshed while idle: once a minute, 520 processes and 400 names would be 3,500 look-ups a second.
 - **A remembered address may be another node's by now**, and it is dialled before the look-up ends. So once a name has proved to be a node's own, a node of another name is
-  turned down unless DNS has just said so. [tester-ops-1](bugs/tester-ops-1.md) has the older half of this rule.
+  turned down unless DNS has just said so, and [always if the map has both](bugs/stale-name-takes-no-detour.md). [tester-ops-1](bugs/tester-ops-1.md) has the older half of this rule.
 - **Addresses are dialled side by side**, a quarter of a second apart. One that accepts and says nothing costs 2 s, or 10 s with TLS, which is more than a command's patience.
 
 ## Left

@@ -105,8 +105,8 @@ python_package() {
   python3 -c 'import mypy, pytest, setuptools' 2>/dev/null && command -v ruff >/dev/null ||
     fail "this needs Python 3.11 with its tools: pip install setuptools ruff mypy pytest"
   cd "$root/python"
-  ruff check --no-cache .
-  ruff format --no-cache --check .
+  ruff check --no-cache . ../deploy/test
+  ruff format --no-cache --check . ../deploy/test
   python3 -m mypy --cache-dir=/dev/null
   installed=$(mktemp -d)
   # shellcheck disable=SC2064

@@ -648,3 +648,4 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [peek-waits-at-a-lost-blank](peek-waits-at-a-lost-blank.md) | a transaction that peeked at a field could wait until its deadline on a healthy cluster | fixed |
 | [python-bytes-become-text](python-bytes-become-text.md) | bytes for a `String` were stored as their Base64 | fixed |
 | [followers-keep-their-line](followers-keep-their-line.md) | a program that kept one object busy filled its own Java heap | fixed |
+| [stale-name-takes-no-detour](stale-name-takes-no-detour.md) | a rolling restart failed calls while a program's DNS led to the wrong node | fixed |
