@@ -85,6 +85,21 @@ Before, followers were falling behind and a tenth fewer commits won, so that col
 
 The 5.6 µs of applying are: the look-ahead 1.3, checking puts 0.6, the outbox 0.5, bundles 0.5, deliveries 0.3, the barrier 0.3, leases 0.2, and 1.9 for guards, edits, fills, sessions and dispatch.
 
+## An overload from cold
+
+I also tried a mark half as fast again, 33 for each allocation, together with the look-ahead that [had lost](bundles.md#what-lost), in turn with `68b76dda`. Neither is kept.
+The command was as above, but with 340,000 a second from the start and then 400,000. **That was too much for cold nodes: five runs of the six missed calls at the first rate, and all at the second.** The disk stalled in all, and the host took time from some.
+
+| at 400,000 | as it is | with both |
+|---|---|---|
+| done | 209,263; 336,951; 356,048 | 386,008; 319,097; 338,126 |
+| stored over live | 1.97, 2.03, 1.93 | 1.88, 1.82, 1.99 |
+| the longest that collection held a turn, ms | 42, 6.6, 47 | 9.0, 5.8, 4.4 |
+| bundles, the barrier and their look-ahead on the loop, µs | 0.50, 0.47, 0.47 | 0.57, 0.59, 0.60 |
+
+So the look-ahead loses on this processor too, and the pace is not settled. The loop hardly ever took the mark back, so loans seem to have kept their pace, and the garbage to come from some other part of the cycle.
+**Neither that nor the two long turns were traced,** and the code from before these changes was not run so. In those overloads a read cost 2.0 to 2.4 µs.
+
 ## What stands in the way
 
 At 500,000 a second each core has 8 µs for a replan. The shard takes 5.0 of the loop's and 5.2 of the second core's, so **moving more of it gains nothing:** both are about as full.
