@@ -181,6 +181,7 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | [The baseline](baseline.md) | Measure all tuning against the first commit that did the whole job | A p99 of 36 to 58 ms at 10,000 replans a second |
 | [Where the time goes](where-the-time-goes.md) | Overlap cache misses, and then shorten the turn | At 80,000 a second, p99 went from about 300 ms to under 30 |
 | [Where the time goes on eight cores](time-on-eight-cores.md) | Take the mark's bursts off the loop first | Nearly all of the slowest 1% meet a long turn during a mark |
+| [Where the time goes at full size](time-at-full-size.md) | Work on the tail: blanks, shedding and handing back | 99.4% of Larchmont's rate is done, and a few slow machines hold the rest |
 | [The JVM and the transport](jvm-and-transport.md) | Netty driven by our own loop, and ZGC | ZGC's pauses have at most 0.3 ms of work |
 | [Warming up](warming-up.md) | A node's JIT inlines less than usual | That halves its work, and costs 5% of the rate in an overload |
 | [Reaping within a turn](reaping.md) | A long turn takes the log's finished writes as it goes | 9% off the median near the limit, and nothing at lower rates |

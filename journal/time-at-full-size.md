@@ -1,6 +1,110 @@
 # Where the time goes at full size
 
-## The question for machines
+**The whole rate is still missed, by 0.6%.** With 2 billion objects on 400 nodes, 827,800 of 833,000 replans a second were done for nine cycles. The audit was right after a pause, the coordinator's death, a backup and a zone's restart.
+The median is 1.3 times the network's floor, and the p99 is 2.4 to 3.2 times. The tail comes from the few machines whose hosts take over half of their time.
+
+**Decision.** Work on that tail, since the typical machine mostly waits. Pools of blanks grow as they are used, work may queue at a few slow shards, and a large shard is not handed back during its mark.
+
+## The table
+
+This is the third run, at `ac11387b`, in its 290 s at the full rate with cycles back to back. [clusters.md](../results/clusters.md#three-more-runs-at-full-size) has the command. That build had [`fallocate` for new segments](unwritten-segments.md), which has since been taken out. Each run was made once, on other machines.
+
+| | took | the limit | how the limit was counted |
+|---|--:|--:|---|
+| a typical replan | 116 ms | 88 to 92 | A program that sends only a replan's packets, on the same machines straight afterwards, twice for 6 s. It has no collector, hand-offs or deadline |
+| the 99th percentile | 1,780 ms, and 0.6% failed | 560 to 745 | the same |
+| a cycle | 18 to 58 s, and 23 in the median | about 3 | By arithmetic: 2 s of a loop's slices, 27 MB of marks from each shard beside them, and ten exchanges of 0.1 s |
+
+| mean ms | waiting to begin | in the planner | queued for credit | the order's read | other reads | waiting for blanks | the commit |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| every replan | 2 | 2 | 11 | 40 | 31 | 8 | 58 |
+| the slowest 1% of those done | 9 | 17 | 552 | 152 | 148 | 615 | 261 |
+
+On the median leader a read takes 1.2 ms and a commit 15. The rest is the way there and back through a relay, with a wait for a turn to send, and for a core, at each hop.
+
+| seconds until | half had finished | 90% | the last | the last, at worst |
+|---|--:|--:|--:|--:|
+| barriers are on (shards) | 0.1 | 0.2 | 0.5 | 1.8 |
+| roots are reported (programs) | 0.8 | 1.0 | 1.9 | 9.2 |
+| tracing has begun (shards) | 0.1 | 0.2 | 0.6 | 1.5 |
+| **the mark is over** (shards) | 10.8 | 11.5 | **17.5** | 36.9 |
+| the sweep is over (shards) | 0.8 | 1.1 | 2.5 | 28.8 |
+| loading (by orders, not machines) | 69 | 113 | 165 | |
+| the audit (by orders) | 177 | 365 | 580 | |
+
+The first five are medians of ten cycles, from the coordinator's log. The tenth ended just after the step, and three before them were given up in the warm-up, for shards that seemed silent. A shard's mark is not over until the slowest has acknowledged it: in the first two runs the median shard had sent nearly all its marks in 5 s.
+
+| the mean machine of two nodes | share of its 4 cores | a node's loop | share of the time |
+|---|--:|---|--:|
+| computing, in the nodes | 18% | running | 43% |
+| their system calls, for sockets and the log | 10% | ready, and waiting for a core | 28% |
+| the network's tunnel, and the rest of the kernel | 29% | asleep | 29% |
+| taken by the host | 14% | with a sync under way, for which no thread waits | 38% |
+| idle | 28% | | |
+
+A planner takes 0.54 of a core, and the median one's loop waits for a core 18% of the time. These are from `/proc` and the metrics, over the whole step.
+
+**Why the last were last.**
+- **Slower machines.** The hosts took 10% of the median machine, and 50 to 67% of the worst five of the nodes'. A commit took 100 to 180 ms on the worst, and its two shards, 50 and 212, were among the last in most cycles. The last to report were usually the same two programs.
+- One machine had commits of 4 to 6 s for 20 s, with no idle time and 366 segments resent a second. That was the sweep of 28.8 s. I don't know what set it off.
+- **The misses.** Two planners had a fifth of them, and the median planner missed 0.24%. They come in spells, often as a mark begins. I looked for a correlation with the time taken from the worst machine and found none, since that was always about two thirds.
+- **More work.** In the first run, the last to mark were shards whose leader had changed, and so had begun again. One shard in the third received 3.2 times the median's marks.
+
+## The three runs
+
+| | cores for two nodes | failed | p50 ms | the floor's p50 / p99 | cycles, s | waiting for blanks: all; slowest 1% | worst wait in line, ms |
+|---|--:|--:|--:|---|---|---|--:|
+| `d7dac97a`, 100 s | 3 | 3 to 5% | 130 | 90 / 326 and 107 / 794 | 48; one given up after 57 | 77; 2,429 | 283 |
+| `65f45e34`, 85 s | 4 | 1.0% | 132 | 85 / 292 | 14 to 30 | 16; 1,102 | 256 |
+| `ac11387b`, 290 s | 4 | 0.6% | 116 | 90 / 650 | 18 to 58 | 8; 615 | 51 |
+
+The waits for blanks are of a whole step, and the first is of the step before. The waits in line are the worst node's mean, in the background line. The machines differed, so no row shows what one change gained.
+The runs took 165, 250 and 480 core-hours. The first two were stopped early, with no audit. In the second, 1,250,000 a second were offered for 10 s during a mark, and 1,185,000 were done.
+
+| fault, in the third run | calls that failed | in | at the quiet rate there would have been |
+|---|--:|--:|--:|
+| a node paused for 10 s | 5,100 | 17 s | 89,000 |
+| the coordinator killed | 131,000, and the cycle | 20 s | 105,000 |
+| a backup | 55,000 | 36 s | 190,000 |
+| **a zone of 132 nodes restarted** | **2,180,000,** and more afterwards | 37 s | 195,000 |
+
+Only the zone stands out from the noise. `safe-to-stop` refused it for 30 s, and agreed at the next try. **The backup was not finished:** it copied 1.4 GiB of 175 in 35 s, and no machine there could have held it.
+
+## What was changed
+
+- **Pools of blanks.** A planner takes on a new shard every five seconds. Its pool doubled once in a round trip, and every 250 ms all who waited sent leases of their own, behind the refill, through a few requests' worth of credit.
+  Now a pool doubles as it is used, and a commit waits for a quarter of its time. The simulated planners never change shards, which is why this was not seen.
+- **Shedding.** One slow shard put the whole program into its strict state, where a queue of 100 ms anywhere refuses work. Now, while the shards with queues get under an eighth of the requests, work may wait there for a quarter of its deadline.
+  With half, an overloaded shard had refused nothing after 4 s.
+- **Handing back.** A node that had been found slow got its shard back 30 s later, and the mark then waited for it to scan again. Eight did so in one mark.
+- **Ticks** took 14% of a planner among 400 shards, and now come less often there. That was not timed by itself.
+- [Slow loops lost their budget of packets](slow-machines-routes.md), and a cycle gave up after 2 s of silence. A planner's route changes fell from 106 a second to 16.
+
+The first two were simulated on 40 nodes and 12 planners that changed shards, with 7% of all processes stalled for most of 4 s at a time. The share of calls that failed, in one run of 8 s for each:
+
+| seed | before | pools | and shedding, at half of the deadline |
+|---|--:|--:|--:|
+| 1 | 0.07% | 0 | not run |
+| 2 | 2.19% | 1.16% | 0.48% |
+| 3 | 0 | not run | **0.53%** |
+
+The stalls differed between builds, and stalled planners were truly overloaded, so this shows little. `BlanksTest` and `CrowdedMachinesTest` hold the rules.
+
+**Tried or weighed, and left.** On five machines, a core for each loop cut its wait for one from 45% to 30%, and the median by a tenth at most. Taking the lead from a slow node sooner than 10 s would also move it in short spells, which `SlowNodeTest` forbids.
+A mark takes 38% of the loop for its first 4 s. To spread that out would lengthen the slow machines' marks, which already end the cycle.
+
+**Wrong guesses.** That the earlier refusals came from one hot order: they were worse at full size. That credit was too tight on a slow way: simulated with even stalls, nothing was refused.
+
+## What stands in the way
+
+Most of a node's work at this size does not depend on the load. It sent 4,300 packets a second at 100,000 replans and 5,000 at 833,000, and took 0.35 of a core against 0.57. So a machine with a third of its time left is full at any rate, and taking its lead away
+helps only for the 30 s until it is given back. In the profile of a node, sending and receiving take 13%, submitting writes 5, relaying 7, and looking through the outbox's queues 6. Applying and reading take 14.
+
+Next: let a node that is short of processor time send fewer packets, keep a slow node from leading for longer in a large cluster, and give a restarted node its shards back only once its code is compiled.
+
+## The questions for machines
+
+### The first
 
 It is written before any is borrowed. **With 2 billion objects on 400 nodes, at 833,000 replans a second, where does a replan's time go, and a cycle's, and which machines are last?**
 
@@ -10,12 +114,12 @@ can only be told apart from those two accidents at full size. One machine can't 
 The cluster is [the earlier one](../results/clusters.md#the-full-size), of 778 cores, which is the least that has held the heap. Every machine records its processor times, and every node its metrics, each two seconds.
 The coordinator logs whom each stage of a cycle waits for. If the quiet stretch is clean, the faults and the audit follow. The commands are first tried on five machines.
 
-## The second question
+### The second
 
 It too is written first. The first run was stopped at 96% of the rate, and three causes were mended. **Is the whole rate now done, and what do the faults cost?** Its machines were short of cores, since the network's tunnel takes over one of each machine's three.
 So these have four, which with two nodes on each is what the target assumes. A few nodes and planners are profiled, because a replan cost them over five times what it does among four nodes.
 
-## The third question
+### The third
 
 It too is written first. In the second run the misses were on machines whose hosts took over half of their time, and their nodes waited up to 3 s in line for a packet. That [has been mended](slow-machines-routes.md), and a cycle now waits for a silent shard.
 **Is the whole rate done for ten cycles, and is the audit right after the faults?** The machines are as in the second run.
