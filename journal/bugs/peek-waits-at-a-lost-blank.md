@@ -2,7 +2,7 @@
 
 **Status.** Fixed. No release had it.
 
-**Found by** an independent sweep, seed 910166 at `74d2a79c`, as "garbage outlived three complete cycles". The garbage was held by an attempt that had been open for 2 s.
+**Found by** an independent sweep, seed 910166 at `74d2a79c`, as "garbage outlived three complete cycles". The garbage was held by an attempt that had been open for 2 s. Seed 269 at `05859c60` was traced to the same peek.
 
 **How it showed.** An attempt followed a commit (X17), and peeked at one field of that commit's new object. The commit lost, so the object stayed a blank. The peek asked 52 times, and the transaction
 was refused with "the object has yet to come from its transaction's home shard". No answer was wrong.

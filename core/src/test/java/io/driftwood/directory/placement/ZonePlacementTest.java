@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.directory.NodeObservations.Liveness;
+import io.driftwood.testing.KnownBug;
 import io.driftwood.wire.ClusterMap.NodeEntry;
 import io.driftwood.wire.ClusterMap.ShardEntry;
 import io.driftwood.wire.Site;
@@ -129,5 +130,38 @@ class ZonePlacementTest {
         assertEquals(5, IntStream.of(directory).filter(node -> node != 1).count());
         cluster.down.clear();
         assertTrue(IntStream.of(cluster.settle().map.directory()).anyMatch(node -> node == 1));
+    }
+
+    /** Zone "lone" has lost node 1, and long afterwards node 8, which had taken its place in the directory. */
+    private static ObedientCluster havingLostAZoneNodeByNode() {
+        ObedientCluster cluster = new ObedientCluster();
+        cluster.zones = node -> node == 1 || node == 8 ? "lone" : "z" + node % 2;
+        lose(cluster.join(7).settle(), "lone");
+        cluster.settle().join(1).settle();
+        assertTrue(cluster.map.directoryGroup().isOn(8));
+        lose(cluster, "lone");
+        return cluster.settle();
+    }
+
+    private static long directorysLiveMembers(ObedientCluster cluster) {
+        return IntStream.of(cluster.settle().map.directory())
+                .filter(node -> !cluster.down.containsKey(node))
+                .count();
+    }
+
+    @Test
+    @KnownBug("long-dead-node-counts-for-its-zone")
+    void soIsAZonesLastNode() {
+        assertEquals(5, directorysLiveMembers(havingLostAZoneNodeByNode()));
+    }
+
+    @Test
+    void aDeadVoterThatIsDrainedIsReplacedThoughItsZoneIsDown() {
+        ObedientCluster cluster = havingLostAZoneNodeByNode();
+        List<NodeEntry> nodes = cluster.map.nodes().stream()
+                .map(node -> node.withDraining(node.id() == 8))
+                .toList();
+        cluster.map = cluster.map.withNodes(nodes, cluster.map.highestNode());
+        assertEquals(5, directorysLiveMembers(cluster));
     }
 }
