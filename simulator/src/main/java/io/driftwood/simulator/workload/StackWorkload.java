@@ -7,6 +7,7 @@ import io.driftwood.client.Draft;
 import io.driftwood.client.ReadPath;
 import io.driftwood.client.Ref;
 import io.driftwood.client.RefusedException;
+import io.driftwood.client.Scope;
 import io.driftwood.client.Transaction;
 import io.driftwood.client.View;
 import io.driftwood.simulator.world.SeededRandom;
@@ -30,6 +31,9 @@ final class StackWorkload {
     /** Links point down only so far, so that the heap stays small. */
     private static final int LINKS_KEPT = 3;
 
+    /** The depth of an empty stack. The books know a link by its depth, which no other object's first long may equal. */
+    private static final long BOTTOM = (long) LINKS_KEPT << 56;
+
     private static final int TOP = 0;
     private static final int DEPTH = 0;
     private static final int STAMP = 1;
@@ -45,7 +49,7 @@ final class StackWorkload {
 
     private final Set<Long> neverCommitted = new HashSet<>();
     private long lastStamp;
-    private long confirmedDepth;
+    private long confirmedDepth = BOTTOM;
 
     private static final class Objection extends RuntimeException {}
 
@@ -84,28 +88,35 @@ final class StackWorkload {
         private final SimulatedProgram program;
         private final Ref head;
         private final long leastDepth = confirmedDepth;
+        private final WorkloadCall<Boolean> call;
 
         // Of the latest attempt.
         private long depthSeen;
         private long stampSeen;
         private long stamp;
+        private boolean hasPlacedLink;
 
         Push(SimulatedProgram program, Ref head) {
             this.program = program;
             this.head = head;
+            call = new WorkloadCall<>("push a link", this::transact, head);
         }
 
         void start() {
-            program.start(new WorkloadCall<>(
-                            "push a link",
-                            scope -> scope.async()
-                                    .transact(tx -> attempt(tx))
-                                    .exceptionallyCompose(thrown -> thrown instanceof Objection
-                                            ? completedFuture(false)
-                                            : CompletableFuture.failedFuture(thrown)),
-                            head)
-                    .whenDone(this::answered)
-                    .whenRefused(_ -> forgetAttempt()));
+            program.start(call.whenDone(this::answered).whenRefused(_ -> forgetAttempt()));
+        }
+
+        private CompletableFuture<Boolean> transact(Scope scope) {
+            return scope.async()
+                    .transact(this::attempt)
+                    .exceptionallyCompose(thrown -> thrown instanceof Objection
+                            ? completedFuture(false)
+                            : CompletableFuture.failedFuture(thrown));
+        }
+
+        /** Until the call ends, it may hold its own link, the top, and what the attempt that it follows had come to (X17). */
+        private void noteHeld() {
+            for (long depth = depthSeen - LINKS_KEPT; depth <= depthSeen + 1; depth++) call.stamps.add(depth);
         }
 
         private void forgetAttempt() {
@@ -113,22 +124,26 @@ final class StackWorkload {
                 world.fail("a transaction saw a link that was never committed", "stamp " + stamp);
             if (stamp != 0) neverCommitted.add(stamp);
             stamp = 0;
+            if (hasPlacedLink) program.abandoned(call);
+            hasPlacedLink = false;
         }
 
         private void answered(boolean hasPushed) {
             if (depthSeen < leastDepth) world.fail("a transaction saw a stack as it had been", "depth " + depthSeen);
-            if (depthSeen > 0) committed(depthSeen, stampSeen);
+            if (depthSeen > BOTTOM) committed(depthSeen, stampSeen);
             if (hasPushed) committed(depthSeen + 1, stamp);
             confirmedDepth = Math.max(confirmedDepth, depthSeen + (hasPushed ? 1 : 0));
         }
 
         private CompletableFuture<Boolean> attempt(Transaction tx) {
             forgetAttempt();
+            call.attempts++;
             CompletableFuture<@Nullable View> read = readTop(tx);
             if (read.isDone() && !read.isCompletedExceptionally()) world.count("transactions: foresaw a read");
             return read.thenCompose(top -> {
-                depthSeen = top == null ? 0 : top.getLong(DEPTH);
+                depthSeen = top == null ? BOTTOM : top.getLong(DEPTH);
                 stampSeen = top == null ? 0 : top.getLong(STAMP);
+                noteHeld();
                 return top == null || !random.chance(oddPercent)
                         ? completedFuture(push(tx, top))
                         : doOtherwise(tx, top);
@@ -171,7 +186,8 @@ final class StackWorkload {
             Draft link = Draft.of(0, 1, 0, 0).longs(depthSeen + 1, stamp);
             if (top != null && depthSeen % LINKS_KEPT != 0) link.setRef(0, top.ref());
             if (!random.chance(oddPercent)) link = link.immutable();
-            tx.setRef(head, TOP, random.chance(oddPercent) ? tx.create(program.somewhere(), link) : tx.create(link));
+            hasPlacedLink = random.chance(oddPercent);
+            tx.setRef(head, TOP, hasPlacedLink ? tx.create(program.somewhere(), link) : tx.create(link));
             return true;
         }
     }
