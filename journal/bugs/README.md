@@ -300,6 +300,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [changed-component](changed-component.md) | a writer that had not declared an index gave it wrong keys | fixed |
 | [mute-leader](mute-leader.md) | with one member down and one slow disk, a group never kept a leader | fixed |
 | [new-place](new-place.md) | a shard that had just opened was called a mistake in the program | fixed |
+| [open-push-not-in-the-books](open-push-not-in-the-books.md) | the simulator took what an open push held for garbage | fixed |
 | [open-read-verdict](open-read-verdict.md) | the simulator took what an open read held for garbage | fixed |
 | [overlooked-shard](overlooked-shard.md) | torture's operator did not force a shard that status told it to | fixed |
 | [overtaken-release](overtaken-release.md) | a message could be acknowledged after it had been released | fixed |

@@ -33,6 +33,6 @@ A shorter election timeout would help all twelve, and was not tried: it would de
 **Tests.** `PauseTest.aMoveBehindAnotherAddsLittleToo` is expected to fail. It needs no lucky seed: in 300 seeds its scene took 609 to 807 ms, and it tries ten.
 `deliveriesAndMovesAddLittleToASlowElection` is now expected to fail too, with its seeds and its limit unchanged. So the 580 ms mark is no longer enforced for 197 seeds of 200. `andFewWaitsAreFarOverThatMark` enforces it for 192, and bounds the 90th percentile and the longest wait,
 which an independent check judged looser: a tail twice as large would pass it two times in three. About every second change of schedule will make the first test pass by luck, and so fail the build.
-Its bound of 750 ms on the longest wait has since failed too. That is now `andNoneComesNearThePromisedSecond`, which is expected to fail, and only the promise's second is enforced. Nobody else has checked that change.
+Its bound of 750 ms on the longest wait failed for a while too, and was split off as `andNoneComesNearThePromisedSecond`. That passes on the schedule of `4024a79c`, with no fix, and is enforced again.
 
 **Cost.** None.

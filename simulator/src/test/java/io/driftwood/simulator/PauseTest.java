@@ -60,9 +60,8 @@ class PauseTest {
         assertTrue(waitsMs[180] <= 530 && waitsMs[191] <= 580 && waitsMs[199] <= 1000, Arrays.toString(waitsMs));
     }
 
-    /** The longest is a move behind another. One seed in about 300 is over, so this too can pass with no fix. */
+    /** The longest is a move behind another. One seed in about 300 is over, so a change of schedule can make this fail. */
     @Test
-    @KnownBug("many-trips")
     void andNoneComesNearThePromisedSecond() {
         long[] waitsMs = WithPlans.WAITS_MS;
         assertTrue(waitsMs[199] <= 750, Arrays.toString(waitsMs));
