@@ -200,7 +200,6 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | [A steadier search](steady-search.md) | Walk a staircase of probes, and do not bisect | One bad probe moved the answer by a third |
 | [Applying a plain replan](applying-a-replan.md) | Trim the one path for commits | It gained 8% of applying; a throwaway with no generality gained 29%, and the aim was 40% |
 | [The lock table](lock-table.md) | Pooled rows and pairing heaps, and keys that are searched in place | The indexed replan's log is applied in 0.59 of the time |
-| [A real planner's targets](planner-targets.md) | Each target, its figure, and the cause of each miss | |
 | [Decoding an entry once](decode-once.md) | The look-ahead skips the references of puts | It gained 9 to 11% of applying, and five other designs gained nothing |
 | [Routes that hold](routes-hold.md) | Urgent links get three turns in four, and patience counts the line | On 400 simulated routers, p99 fell from 175 ms to 61 |
 | [Relays through stalls](relays-through-stalls.md) | A silent relay is replaced by the next, with no wait for a ping | 400 real nodes still collapsed; in the simulation that shows it, a node's question fell from 509 ms to 67 |

@@ -1,7 +1,7 @@
 # Following a commit, and reading ahead
 
 **Decision.** The next in a program's queue for an object begins when the commit before it has *left*, and reads what that will write (X17). An attempt that follows one of many reads makes them all at once (X18).
-A large transaction queues in its program for all its keys, and claims only after a loss that its own program can't have caused. No frame or record changes. The figures are in [the planner's table](planner-targets.md).
+A large transaction queues in its program for all its keys, and claims only after a loss that its own program can't have caused. No frame or record changes.
 
 **The problem.** Four rows of `./driftwood calls` had one cause. `transact`, `map update`, `index put` and a list's `add` in a transaction each took about 2.2 requests, so little was wasted. But a tenth of the calls want one key,
 and each turn at it was a read and a synced write. That bounds a key at one commit for each sync, and the whole at ten times that.
