@@ -38,7 +38,8 @@ With one lag of 5 s for everybody, every test passed at once. But nodes that are
 | The same, and [a link turns down the wrong node](bugs/stale-name-takes-no-detour.md) | 0 | 208 ms |
 
 The wrong guess was that only the pace mattered, and that detours would cover one zone. They did not, while an old address led to another node.
-The delay stays, since a program that has lost every zone's addresses has nobody to take a detour through. The fix was not tried without it.
+The delay stays, since a program that has lost every zone's addresses has nobody to take a detour through. The fix has no result without it: that run hung in
+`kubectl delete`, which went on waiting for pods that had been replaced. The script now waits only on the StatefulSet's status. The figures are from before that change.
 
 ## Options
 

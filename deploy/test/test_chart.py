@@ -88,7 +88,7 @@ def test_killing_every_pod_loses_nothing(cluster: Cluster) -> None:
         for name in cluster.nodes():
             cluster.kubelet.pods[name].signal(signal.SIGKILL)
         wait_until(lambda: len(cluster.kubelet.accidents) == 6)
-        run(f"kubectl delete pods -l {NODES}")
+        run(f"kubectl delete pods -l {NODES} --wait=false")
         wait_until(lambda: len(uids(cluster) - old) == 6)
 
 
