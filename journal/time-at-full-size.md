@@ -88,7 +88,8 @@ The first two were simulated on 40 nodes and 12 planners that changed shards, wi
 | 2 | 2.19% | 1.16% | 0.48% |
 | 3 | 0 | not run | **0.53%** |
 
-The stalls differed between builds, and stalled planners were truly overloaded, so this shows little. `BlanksTest` and `CrowdedMachinesTest` hold the rules.
+The stalls differed between builds, and stalled planners were truly overloaded, so this shows little. `BlanksTest`, `LoadShedderTest` and `CrowdedMachinesTest` hold the rules.
+**The rule for shedding has no gain shown by itself.** With one of 24 nodes overloaded for 1.2 to 2 s, as many calls were refused with it as without, and a node that only stalls had none refused either way.
 
 **Tried or weighed, and left.** On five machines, a core for each loop cut its wait for one from 45% to 30%, and the median by a tenth at most. Taking the lead from a slow node sooner than 10 s would also move it in short spells, which `SlowNodeTest` forbids.
 A mark takes 38% of the loop for its first 4 s. To spread that out would lengthen the slow machines' marks, which already end the cycle.
