@@ -34,6 +34,8 @@
 These have had no second reading.
 
 - **The search for an order** gave up on seed 7013790, and on the new seed 9000425. Its restarts shuffled the last writers, and hoped. `BackjumpingSearch` runs each call as late as it may, and from a dead end jumps back to the calls that wrote the cells at fault.
+  It gave up again on seed 67 at `4024a79c`, where seven appends had no answer, and each could have mended a read of the list. With 20 times the dead ends it had not ended in about a minute.
+  It now tries again with only a few such calls allowed an effect, and finds an order with two. It did not until a dead end also blamed those that had used up the allowance. That is a proof like any other, so no wrong history can pass by it.
   It explains both. It can only find an order, so the full search of `c0f53b60` still gives every verdict against the product. Fifteen bugs that are planted in collections were run again, and all were caught, twelve of them by the search.
 
 ## Four changes that were undone

@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * Two overlapping writes in the wrong order may show only at a much later read. A plain search then tries every order of the
@@ -20,6 +21,11 @@ final class BackjumpingSearch {
 
     /** In the order of their beginnings. */
     private final List<Call> calls;
+
+    /** The calls with no answer that may have had an effect, and how many of them this search lets have one. */
+    private final BitSet inDoubt = new BitSet();
+
+    private final int mostInDoubt;
 
     private final Map<Position, Conflict> deadEnds = new HashMap<>();
     private boolean isFound;
@@ -40,14 +46,20 @@ final class BackjumpingSearch {
         }
     }
 
-    private BackjumpingSearch(List<Call> calls) {
+    private BackjumpingSearch(List<Call> calls, BitSet done, int mostInDoubt) {
         this.calls = calls;
+        this.mostInDoubt = mostInDoubt;
+        for (int i = 0; i < calls.size(); i++)
+            inDoubt.set(i, !done.get(i) && !calls.get(i).isAnswered());
     }
 
+    /** Appends that were never answered fit anywhere, in any order, which can swamp a search. So the next ones allow only a few. */
     static boolean findsAnOrder(List<Call> calls, BitSet done, Memory state) {
-        var search = new BackjumpingSearch(calls);
-        search.explore(new Position(done, state));
-        return search.isFound;
+        return IntStream.of(Integer.MAX_VALUE, 0, 1, 2, 4, 8).anyMatch(mostInDoubt -> {
+            var search = new BackjumpingSearch(calls, done, mostInDoubt);
+            search.explore(new Position(done, state));
+            return search.isFound;
+        });
     }
 
     /** Once the search is over, no call has a part in what this gives, so every level returns. */
@@ -78,8 +90,13 @@ final class BackjumpingSearch {
     /** The first call can wait no longer. Another goes before it only if that could mend what has gone wrong. */
     private Conflict choose(Position at, List<Integer> next) {
         List<Choice> left = new ArrayList<>();
-        for (int i : next) left.add(new Choice(i, calls.get(i), calls.get(i).changesAlone(at.state)));
+        boolean allowsMore = inDoubt.stream().filter(at.done::get).count() < mostInDoubt;
+        for (int i : next)
+            if (allowsMore || !inDoubt.get(i))
+                left.add(new Choice(i, calls.get(i), calls.get(i).changesAlone(at.state)));
         Conflict all = new Conflict();
+        // Those that have used up the allowance have a part in whatever another might have mended.
+        if (!allowsMore) inDoubt.stream().filter(at.done::get).forEach(all.calls::set);
         Choice choice = left.getFirst();
         while (choice != null) {
             if (choice.call.fits(at.state)) {
