@@ -105,3 +105,19 @@ One run each, in memory, with six planners on 8 cores, in steps of 3 s. Three no
 Its planners were the limit: their loops ran 94% of the time, while a node's main loop ran 71% and each of its four others 48%. So a machine of 32 cores can't show that ratio, until a planner costs half as much.
 
 The probes and every variant are in `tools/trial`, at the commit "Keep the probes and variants that traced the tail".
+
+## The outcome
+
+`a7269df9`, the release and Valkey with no disk took turns three times, with six planners for both builds. [ladders.csv](../results/ladders.csv) has the steps. **The aim of three times Valkey is missed: it is 1.8 done and 1.7 won,** by the medians.
+
+| | `a7269df9` | the release | Valkey |
+|---|---|---|---|
+| best step, thousands done | 280, 250, 310 | none, 250, 250 | 145, 171, 155 |
+| p99 at 250,000, ms | 8.2, 7.1, 5.8 | 14.9, 9.9, 9.7 | |
+| µs of the nodes there | 23.6, 24.2, 22.7 | 22.9, 24.4, 24.1 | |
+| µs of the planners | 15.8, 16.2, 15.6 | 19.1, 18.2, 18.1 | |
+
+The first 280 passed at 9.98 ms, and the second run's failed at 10.96. The best steps overlap the release's, and the nodes' processor time has not fallen. Every step from 310,000 to 340,000 that failed on the new build met a sync of 14 ms or more,
+but two at 370,000 failed with none over 6, so the disk is not the only limit. The release's first run had syncs of 6 to 85 ms throughout.
+
+Once each, `--blocking` passed at 250,000 (9.93 ms; its other steps met slow syncs), and the full mix passed nowhere from 160,000 up (10.6 to 15.1 ms). `--tls` was not run.
