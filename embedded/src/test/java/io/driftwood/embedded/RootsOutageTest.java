@@ -22,7 +22,6 @@ import org.junit.jupiter.api.Timeout;
 /** Promise 6, for a map that is wholly on a healthy shard while the roots' shard has no majority. */
 @Timeout(180)
 class RootsOutageTest {
-    private static final int ROOTS_SHARD = 1;
     private static final Duration PATIENCE = Duration.ofSeconds(30);
 
     record Crate(long weight) {}
@@ -35,7 +34,7 @@ class RootsOutageTest {
             Schema schema = Schema.declare(heap, Crate.class);
             TypedScope scope = schema.in(heap.scope(PATIENCE));
             ClusterStatus status = cluster.status();
-            List<Integer> victims = nodesOf(status, ROOTS_SHARD).subList(0, 2);
+            List<Integer> victims = nodesOf(status, heap.rootShard()).subList(0, 2);
             var byRef = Stream.generate(() -> HeapMap.create(schema, String.class, Crate.class))
                     // New objects go to three shards at a time, and move on by one after some thousands.
                     .limit(30_000)
@@ -70,7 +69,7 @@ class RootsOutageTest {
             TypedScope scope = schema.in(heap.scope(PATIENCE));
             var named = HeapMap.open(schema, "crates", String.class, Crate.class);
             ClusterStatus status = cluster.status();
-            List<Integer> spared = nodesOf(status, ROOTS_SHARD).subList(0, 2);
+            List<Integer> spared = nodesOf(status, heap.rootShard()).subList(0, 2);
             List<Integer> victims = status.shards().stream()
                     .map(group -> nodesOf(status, group.id()).stream()
                             .filter(node -> !spared.contains(node))
