@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.agrona.collections.Int2ObjectHashMap;
 
 /**
  * R8. A copy is put out of use only if its disk has rotted or a salvage has chosen another. Its files are destroyed only when the
@@ -25,8 +26,8 @@ public final class CopyWatch {
 
     private final World world;
 
-    /** By group and machine: the longest log that it has had, and the most that it has been seen to apply. */
-    private final Map<Integer, Map<String, Reach>> reaches = new TreeMap<>();
+    /** By machine and group: the longest log that it has had, and the most that it has been seen to apply. */
+    private final Map<String, Int2ObjectHashMap<Reach>> reaches = new TreeMap<>();
 
     private boolean isSalvaged;
 
@@ -49,7 +50,7 @@ public final class CopyWatch {
     /** The new cluster has a new directory, and each of its shards goes on from one copy. */
     public void salvaged() {
         isSalvaged = true;
-        reaches.remove(Refs.DIRECTORY);
+        reaches.values().forEach(ofMachine -> ofMachine.remove(Refs.DIRECTORY));
     }
 
     public Life started(String machine, ServerNode node, SimulatedDisk disk) {
@@ -64,7 +65,8 @@ public final class CopyWatch {
         private final ServerNode node;
         private final SimulatedDisk disk;
         private final Map<Integer, SetAside> setAside = new TreeMap<>();
-        private final Map<Integer, GroupLog> held = new TreeMap<>();
+        private final Int2ObjectHashMap<GroupLog> held = new Int2ObjectHashMap<>();
+        private final Int2ObjectHashMap<Reach> ownReaches;
         private ClusterMap map = ClusterMap.EMPTY;
         private long turns;
 
@@ -79,6 +81,7 @@ public final class CopyWatch {
             this.machine = machine;
             this.node = node;
             this.disk = disk;
+            ownReaches = reaches.computeIfAbsent(machine, _ -> new Int2ObjectHashMap<>());
             storages = node.logs();
             setAsideAt = new long[storages.size()];
         }
@@ -91,14 +94,17 @@ public final class CopyWatch {
             List<GroupLog> logs = new ArrayList<>();
             for (Storage storage : storages)
                 for (GroupLog log : storage.groups()) if (storageOf(log.id()) == storage) logs.add(log);
-            held.values().removeIf(log -> hasGone(log, logs));
+            int stillHeld = 0;
+            for (GroupLog log : logs) if (log.lastIndex() > 0 && held.get(log.id()) == log) stillHeld++;
+            if (stillHeld < held.size()) held.values().removeIf(log -> hasGone(log, logs));
             for (GroupLog log : logs) {
                 if (log.lastIndex() == 0 || isFormerDirectory(log.id())) continue;
                 held.put(log.id(), log);
                 Reach reach = reach(log.id());
                 reach.logged = Math.max(reach.logged, log.lastIndex());
             }
-            boolean isFailing = storages.stream().anyMatch(storage -> storage.readTrouble() != null);
+            boolean isFailing = false;
+            for (Storage storage : storages) isFailing |= storage.readTrouble() != null;
             if (isFailing && !wasFailing) world.count("reads: seen failing");
             wasFailing = isFailing;
             if (turns++ % TURNS_PER_STATUS != 0) return;
@@ -178,8 +184,10 @@ public final class CopyWatch {
         }
 
         private long othersThatHaveHad(int group, long index) {
-            return reaches.getOrDefault(group, Map.of()).entrySet().stream()
-                    .filter(other -> !other.getKey().equals(machine) && other.getValue().logged >= index)
+            return reaches.values().stream()
+                    .filter(other -> other != ownReaches)
+                    .map(other -> other.get(group))
+                    .filter(reach -> reach != null && reach.logged >= index)
                     .count();
         }
 
@@ -193,7 +201,7 @@ public final class CopyWatch {
         }
 
         private Reach reach(int group) {
-            return reaches.computeIfAbsent(group, _ -> new TreeMap<>()).computeIfAbsent(machine, _ -> new Reach());
+            return ownReaches.computeIfAbsent(group, (int _) -> new Reach());
         }
     }
 }

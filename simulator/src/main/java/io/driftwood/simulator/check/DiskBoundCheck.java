@@ -41,15 +41,21 @@ public final class DiskBoundCheck {
     public void afterTurn() {
         if (limitBytes == Disk.Space.UNLIMITED_BYTES) return;
         long bytes = disk.usedBytes();
+        long quarantinedBytes = 0;
+        boolean hasRefused = false;
+        boolean isPressed = false;
+        for (Storage log : logs) {
+            if (!log.quarantine().isEmpty()) quarantinedBytes += quarantinedBytes(log);
+            hasRefused |= log.budget().refusedWrites() > 0;
+            isPressed |= log.budget().pressure() != DiskBudget.Pressure.NONE;
+        }
         // Writes that were allowed while a copy was set aside may land after it has been given up.
-        setAsideBytes = Math.max(
-                logs.stream().mapToLong(this::quarantinedBytes).sum(), bytes > limitBytes / 2 ? setAsideBytes : 0);
+        setAsideBytes = Math.max(quarantinedBytes, bytes > limitBytes / 2 ? setAsideBytes : 0);
         if (bytes > lastBytes && bytes > Math.max(startBytes, limitBytes + setAsideBytes))
             world.fail("a node takes more disk than it may", machine + ": " + bytes + " bytes of " + limitBytes);
         lastBytes = bytes;
-        if (logs.stream().anyMatch(log -> log.budget().refusedWrites() > 0))
+        if (hasRefused)
             world.fail("a node has no room to checkpoint and trim", machine + ": " + bytes + " bytes of " + limitBytes);
-        boolean isPressed = logs.stream().anyMatch(log -> log.budget().pressure() != DiskBudget.Pressure.NONE);
         if (isPressed && !wasPressed) world.count("disks: short of room for the log");
         wasPressed = isPressed;
     }

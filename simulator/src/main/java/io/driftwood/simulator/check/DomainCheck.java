@@ -8,6 +8,8 @@ import io.driftwood.raft.config.GroupPlacement;
 import io.driftwood.raft.config.Terms;
 import io.driftwood.raft.log.RaftLog.EntryId;
 import io.driftwood.simulator.world.World;
+import io.driftwood.storage.GroupLog;
+import io.driftwood.storage.Storage;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.Site;
 import java.util.Collections;
@@ -17,6 +19,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * R13. Whatever a serving leader has applied, and so may have confirmed, has been synced in two domains, at each level at which no
@@ -37,73 +41,118 @@ public final class DomainCheck {
      */
     private record Demand(GroupPlacement placement, List<Site.Level> levels, long sinceIndex) {}
 
+    /** The ends only ever advance, so to note or judge the same entry again would change nothing. */
+    private static final class Replica {
+        final long cluster;
+        final Map<Site, EntryId> ends;
+
+        @Nullable
+        Demand demand;
+
+        @Nullable
+        EntryId noted;
+
+        @Nullable
+        EntryId judged;
+
+        Replica(long cluster, Map<Site, EntryId> ends) {
+            this.cluster = cluster;
+            this.ends = ends;
+        }
+    }
+
     public DomainCheck(World world) {
         this.world = world;
     }
 
-    /** The check that follows each turn of one process. */
-    public Runnable started(ServerNode node, Site site) {
-        Map<Integer, Demand> demands = new HashMap<>();
-        // A member can acknowledge entries before its node's map has its group.
-        return () -> {
-            noteSynced(node, site);
-            node.logs().forEach(log -> log.groups().forEach(group -> look(node, site, group.id(), demands)));
-        };
+    public Life started(ServerNode node, Site site) {
+        return new Life(node, site);
     }
 
-    /** Call it also in the middle of a turn, wherever an acknowledgement may leave. */
-    public void noteSynced(ServerNode node, Site site) {
-        node.logs()
-                .forEach(log -> log.groups().forEach(group -> {
-                    Replication members = node.replication(group.id());
-                    if (members != null && members.group(group.id()) != null)
-                        ends(node, group.id())
-                                .merge(
-                                        site,
-                                        members.synced(group.id()),
-                                        (one, other) -> covers(one, other) ? one : other);
-                }));
-    }
+    /** One process. */
+    public final class Life {
+        private final ServerNode node;
+        private final Site site;
+        private final List<Storage> logs;
+        private final Int2ObjectHashMap<Replica> members = new Int2ObjectHashMap<>();
 
-    private Map<Site, EntryId> ends(ServerNode node, int group) {
-        return synced.computeIfAbsent(new GroupOf(node.map().cluster(), group), _ -> new HashMap<>());
-    }
-
-    private void look(ServerNode node, Site site, int id, Map<Integer, Demand> demands) {
-        Replication members = node.replication(id);
-        Group group = members == null ? null : members.group(id);
-        if (members == null || group == null) return;
-        GroupPlacement placement = members.placement(id);
-        if (placement == null) {
-            if (group.isLeading()) world.fail("a leader serves with no placement", site + ", group " + id);
-            return;
+        private Life(ServerNode node, Site site) {
+            this.node = node;
+            this.site = site;
+            logs = node.logs();
         }
-        Demand demand = demands.get(id);
-        if (demand == null || demand.placement != placement) {
-            List<Site.Level> levels = spreadLevels(placement, node.map());
-            long sinceIndex = demand != null && demand.levels.equals(levels)
-                    ? demand.sinceIndex
-                    : group.committed().index();
-            demand = new Demand(placement, levels, sinceIndex);
-            demands.put(id, demand);
-        }
-        if (group.isLeading()) judge(Objects.requireNonNull(members.status(id)), demand, ends(node, id), site);
-    }
 
-    private void judge(MemberStatus leader, Demand demand, Map<Site, EntryId> ends, Site site) {
-        if (leader.problem().contains("confirms nothing")) world.count("domains: a leader waits for another");
-        if (leader.appliedIndex() <= demand.sinceIndex) return;
-        // A leader serves only once it has applied an entry of its own term.
-        var applied = new EntryId(Terms.raftTerm(leader.term()), leader.appliedIndex());
-        for (Site.Level level : demand.levels) {
-            TreeSet<String> domains = new TreeSet<>();
-            ends.forEach((where, end) -> {
-                if (covers(end, applied)) domains.add(where.domain(level));
-            });
-            if (domains.size() < 2)
-                world.fail(
-                        "a write is confirmed from one domain",
-                        site + ", group " + leader.group() + ": " + applied + " is only in " + domains);
+        public void afterTurn() {
+            noteSynced();
+            for (Storage log : logs) for (GroupLog group : log.groups()) look(group.id());
+        }
+
+        /** Call it also in the middle of a turn, wherever an acknowledgement may leave. */
+        public void noteSynced() {
+            // A member can acknowledge entries before its node's map has its group.
+            for (Storage log : logs) for (GroupLog group : log.groups()) noteSynced(group.id());
+        }
+
+        private void noteSynced(int id) {
+            Replication replication = node.replication(id);
+            if (replication == null || replication.group(id) == null) return;
+            Replica member = member(id);
+            EntryId end = replication.synced(id);
+            if (end.equals(member.noted)) return;
+            member.noted = end;
+            member.ends.merge(site, end, (one, other) -> covers(one, other) ? one : other);
+        }
+
+        private Replica member(int id) {
+            long cluster = node.map().cluster();
+            Replica known = members.get(id);
+            if (known != null && known.cluster == cluster) return known;
+            var member = new Replica(cluster, synced.computeIfAbsent(new GroupOf(cluster, id), _ -> new HashMap<>()));
+            if (known != null) member.demand = known.demand;
+            members.put(id, member);
+            return member;
+        }
+
+        private void look(int id) {
+            Replication replication = node.replication(id);
+            Group group = replication == null ? null : replication.group(id);
+            if (replication == null || group == null) return;
+            GroupPlacement placement = replication.placement(id);
+            if (placement == null) {
+                if (group.isLeading()) world.fail("a leader serves with no placement", site + ", group " + id);
+                return;
+            }
+            Replica member = member(id);
+            Demand demand = member.demand;
+            if (demand == null || demand.placement != placement) {
+                List<Site.Level> levels = spreadLevels(placement, node.map());
+                long sinceIndex = demand != null && demand.levels.equals(levels)
+                        ? demand.sinceIndex
+                        : group.committed().index();
+                demand = new Demand(placement, levels, sinceIndex);
+                member.demand = demand;
+                member.judged = null;
+            }
+            if (group.isLeading()) judge(Objects.requireNonNull(replication.status(id)), demand, member);
+        }
+
+        private void judge(MemberStatus leader, Demand demand, Replica member) {
+            if (leader.problem().contains("confirms nothing")) world.count("domains: a leader waits for another");
+            if (leader.appliedIndex() <= demand.sinceIndex) return;
+            // A leader serves only once it has applied an entry of its own term.
+            var applied = new EntryId(Terms.raftTerm(leader.term()), leader.appliedIndex());
+            if (applied.equals(member.judged)) return;
+            member.judged = applied;
+            for (Site.Level level : demand.levels) {
+                TreeSet<String> domains = new TreeSet<>();
+                member.ends.forEach((where, end) -> {
+                    if (covers(end, applied)) domains.add(where.domain(level));
+                });
+                if (domains.size() < 2)
+                    world.fail(
+                            "a write is confirmed from one domain",
+                            site + ", group " + leader.group() + ": " + applied + " is only in " + domains);
+            }
         }
     }
 

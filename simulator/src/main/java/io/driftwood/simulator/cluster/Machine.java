@@ -13,6 +13,7 @@ import io.driftwood.shard.Shard;
 import io.driftwood.shard.ShardObserver;
 import io.driftwood.simulator.check.CopyWatch;
 import io.driftwood.simulator.check.DiskBoundCheck;
+import io.driftwood.simulator.check.DomainCheck;
 import io.driftwood.simulator.disk.SimulatedDisk;
 import io.driftwood.simulator.world.SeededRandom;
 import io.driftwood.simulator.world.SimulatedHost;
@@ -92,8 +93,8 @@ public final class Machine {
                 disk,
                 cluster.tuning.storage().diskBytes());
         SharedDomains shared = cluster.domains;
-        if (shared != null) loop.afterReap(() -> shared.check.noteSynced(started, settings.site()));
-        Runnable domains = shared == null ? () -> {} : shared.check.started(started, settings.site());
+        DomainCheck.Life domains = shared == null ? null : shared.check.started(started, settings.site());
+        if (domains != null) loop.afterReap(domains::noteSynced);
         afterTurn = () -> {
             if (!isChecked) {
                 cluster.observe(started);
@@ -105,7 +106,7 @@ public final class Machine {
             cluster.observe(started);
             if (cluster.beganEmpty) copies.afterTurn(cluster.map());
             bound.afterTurn();
-            domains.run();
+            if (domains != null) domains.afterTurn();
         };
         // Former programs' frames may still be on their way. A real node closes such a connection, and any other bad
         // frame is a bug.
