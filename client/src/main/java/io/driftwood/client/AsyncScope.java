@@ -95,6 +95,14 @@ public final class AsyncScope {
         return read(object, PathRead.ITSELF, path);
     }
 
+    /** See {@link io.driftwood.client.typed.TypedScope#estimateAll}. What the path leads to is read as usual. */
+    public CompletableFuture<View> estimate(Ref object, ReadPath path) {
+        engine.checkOwns(object);
+        PathRead read = new PathRead(owner.forNext(), object, path, engine.deadline(timeoutNs()));
+        read.start();
+        return read;
+    }
+
     public CompletableFuture<@Nullable View> follow(Ref object, int field, ReadPath path) {
         return read(object, ReadPath.checkField(field), path);
     }

@@ -61,6 +61,15 @@ class PathRead extends CallFuture<View> {
         first = field == ITSELF ? new FromObject(start.id(), path, null, 0) : new FromField(field, path);
     }
 
+    /** X10: leaves out the object's pending adds, and so does not wait for them. */
+    PathRead(HandleOwner owner, Ref object, ReadPath path, long deadlineNs) {
+        this.owner = owner;
+        this.program = owner.engine.program;
+        this.start = object;
+        this.deadlineNs = deadlineNs;
+        first = new Estimate(path);
+    }
+
     /** Looks up a key. The read is of its value, unless the path is null. */
     PathRead(HandleOwner owner, Ref table, byte[] key, @Nullable ReadPath path, long deadlineNs) {
         this.owner = owner;
@@ -309,6 +318,23 @@ class PathRead extends CallFuture<View> {
             if (from == null) root = view;
             else if (index < 0) from.followEach().found.set(~index, view);
             else from.found(index, view);
+        }
+    }
+
+    private final class Estimate extends Stretch {
+        private final ReadPath path;
+
+        Estimate(ReadPath path) {
+            super(Op.FOLLOW, start.id(), 3 + PathLayout.EDGE_BYTES * path.size());
+            this.path = path;
+            ops.u8(PathLayout.SHOW_TARGET | PathLayout.SKIP_ADDS).u16(path.size());
+            path.writeEdges(ops);
+            if (path.isImmutable) expectImmutable();
+        }
+
+        @Override
+        void read(Reader in) {
+            root = visit(id, path, in);
         }
     }
 

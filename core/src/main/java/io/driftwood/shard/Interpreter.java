@@ -277,7 +277,7 @@ final class Interpreter {
 
     private void read(Op op) {
         switch (op) {
-            case READ -> walker.image(readable());
+            case READ -> walker.image(readable(), false);
             case VISIT -> readable();
             case FOLLOW -> follow(readable());
             case GET_REF -> results.ref(nextRef(readable()));
@@ -386,7 +386,9 @@ final class Interpreter {
 
     private void follow(int slot) {
         int flags = in.u8();
-        if ((flags & PathLayout.SHOW_TARGET) != 0) walker.image(slot);
+        // U1: a member of the earlier release would give another reply to a request in the log.
+        boolean skipsAdds = (flags & PathLayout.SKIP_ADDS) != 0 && kind != FrameKind.WRITE;
+        if ((flags & PathLayout.SHOW_TARGET) != 0) walker.image(slot, skipsAdds);
         walker.walk(slot, in, kind, (flags & PathLayout.PASS_ON) != 0);
     }
 

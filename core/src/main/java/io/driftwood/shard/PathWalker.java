@@ -214,17 +214,17 @@ final class PathWalker {
         state.mutator.checkSettled(ref, ObjectLayout.type(header));
         if (!Mutator.isReadable(ObjectLayout.type(header))) return absent();
         int replyAt = results.plain().bool(true).length();
-        image(slot, header);
+        image(slot, header, false);
         return ~replyAt;
     }
 
     /** What a program may see of an object. */
-    void image(int slot) {
-        image(slot, heap.header(slot));
+    void image(int slot, boolean skipsAdds) {
+        image(slot, heap.header(slot), skipsAdds);
     }
 
-    private void image(int slot, long header) {
-        if (state.locks.hasAdds()) state.locks.checkNoAdds(heap.refAt(slot), LockTable.ALL_LONGS);
+    private void image(int slot, long header, boolean skipsAdds) {
+        if (!skipsAdds && state.locks.hasAdds()) state.locks.checkNoAdds(heap.refAt(slot), LockTable.ALL_LONGS);
         if (ObjectLayout.type(header) == ObjectLayout.CHANNEL) state.channels.writePublicImage(slot, results.plain());
         else results.image(slot);
     }

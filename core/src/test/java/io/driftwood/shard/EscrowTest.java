@@ -9,6 +9,8 @@ import io.driftwood.wire.CommitWriter;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Outcome;
+import io.driftwood.wire.PathLayout;
+import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.DeliveryKind;
 import java.util.EnumSet;
@@ -93,6 +95,26 @@ class EscrowTest {
         decide(2, true);
         assertEquals(11, rig.results(get(ROOM)).i64());
         assertEquals(7, rig.results(get(OTHER)).i64());
+    }
+
+    @Test
+    void anEstimateLeavesOutPendingAddsButWaitsForAWriterAndInTheLog() {
+        prepare(1, new Add(1, MIN, MAX));
+        prepare(2, new Add(2, MIN, MAX));
+        prepare(3, new Add(4, MIN, MAX));
+        decide(2, true);
+        decide(3, false);
+        Writer estimate = new Writer()
+                .code(Op.FOLLOW)
+                .i64(vessel)
+                .u8(PathLayout.SHOW_TARGET | PathLayout.SKIP_ADDS)
+                .u16(0);
+        Reader reply = read(estimate);
+        assertEquals(Outcome.OK, Outcome.read(reply));
+        assertEquals(12, ModelObject.read(Reader.of(reply.bytes())).longs().get(ROOM));
+        assertEquals(Outcome.LOCKED, outcome(estimate));
+        rig.results(set(CommitRequests.prepare(4), OTHER));
+        assertEquals(Outcome.LOCKED, Outcome.read(read(estimate)));
     }
 
     @Test
@@ -193,6 +215,12 @@ class EscrowTest {
 
     private Writer set(Writer request, int field) {
         return request.code(Op.SET_LONG).i64(vessel).i32(field).i64(7);
+    }
+
+    private Reader read(Writer request) {
+        rig.submit(MessageType.READ, List.of(request.toArray()));
+        rig.settle();
+        return rig.nextReply();
     }
 
     private Outcome outcome(Writer request) {

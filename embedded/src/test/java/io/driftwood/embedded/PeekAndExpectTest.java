@@ -96,6 +96,14 @@ class PeekAndExpectTest {
     }
 
     @Test
+    void anEstimateOfObjectsThatNobodyIsAddingToIsExact() {
+        List<Handle<Ferry>> ferries = List.of(ferry, other, ferry);
+        update(tx -> assertEquals(scope.getAll(ferries), tx.peek().estimateAll(ferries)));
+        Handle<Fare> fare = scope.allocate(Fare.class, new Fare("Oslo"));
+        assertEquals(List.of(new Fare("Oslo")), scope.estimateAll(List.of(fare)));
+    }
+
+    @Test
     void aCommitDependsOnlyOnTheFieldThatIsExpected() {
         update(tx -> {
             Ferry seen = tx.peek().get(ferry);

@@ -10,6 +10,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.driftwood.client.AsyncScope;
 import io.driftwood.client.ConflictException;
 import io.driftwood.client.OutOfBoundsException;
+import io.driftwood.client.ReadPath;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Transaction;
 import io.driftwood.simulator.ContentionScene.Calls;
@@ -74,6 +75,23 @@ class HotObjectTest {
                 assertEquals(0, calls.refused + calls.unknown, calls::toString);
                 assertTrue(calls.done() > 1, calls::toString);
             }
+        }
+    }
+
+    @Test
+    void estimatesNeitherWaitForAddersNorHoldThemBack() {
+        try (var scene = new ContentionScene(2)) {
+            Ref vessel = widened(scene);
+            List<Long> seen = new ArrayList<>();
+            Calls books = scene.new Calls(heap -> heap.transact(tx -> book(scene, tx, Long.MAX_VALUE))).by(64, 0);
+            Calls estimates = scene.new Calls(heap ->
+                            heap.estimate(vessel, ReadPath.NONE).thenAccept(view -> seen.add(view.getLong(0))))
+                    .by(1, 0);
+            scene.runFor(1);
+            assertEquals(books.done(), attempts.get());
+            assertTrue(estimates.percentileMs(99) < books.percentileMs(50), () -> estimates + " beside " + books);
+            assertEquals(seen.stream().sorted().toList(), seen);
+            assertTrue(seen.getLast() > books.done() / 2 && seen.getLast() <= books.done(), seen.getLast()::toString);
         }
     }
 

@@ -22,6 +22,9 @@ public final class PathLayout {
 
     public static final int PASS_ON = 2;
 
+    /** X10: the target is shown without its pending adds. A read that is logged waits for them all the same, as does release 0.1.0. */
+    public static final int SKIP_ADDS = 4;
+
     /** A bit of {@code times}: the program expects all that the edge leads to to be immutable. */
     public static final int IMMUTABLE = 1 << 15;
 

@@ -31,6 +31,13 @@ public record HeapPlanning(Driftwood heap, PlanningService service, DoubleSuppli
                 Thread::startVirtualThread);
     }
 
+    @Override
+    public void awaitBookings(List<Integer> voyages) {
+        try (TypedScope scope = service.scope()) {
+            Retry.get(() -> scope.getAll(voyages.stream().map(service::voyage).toList()));
+        }
+    }
+
     /** See {@link PlanningService#optimise}. It blocks. */
     public Ending optimise(List<String> orders, int moves, Runnable think) {
         return transact(tx -> service.optimise(tx, orders, moves, think));

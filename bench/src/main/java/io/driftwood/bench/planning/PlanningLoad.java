@@ -54,6 +54,7 @@ public final class PlanningLoad {
             List<Integer> offered = data.drawVoyages(ThreadLocalRandom.current())
                     .limit(candidates)
                     .toList();
+            store.awaitBookings(offered);
             CompletableFuture<Ending> call = store.replan(old.id(), offered);
             store.flush();
             for (OrderTerms moved : call.join().stored()) {

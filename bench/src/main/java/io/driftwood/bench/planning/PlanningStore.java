@@ -14,6 +14,9 @@ public interface PlanningStore {
      */
     CompletableFuture<Ending> replan(String order, List<Integer> voyages);
 
+    /** Waits until a choice among these voyages would see every booking that has been confirmed. */
+    default void awaitBookings(List<Integer> voyages) {}
+
     /** Sends what has been gathered. A replan that is made in another's callback is sent without this. */
     default void flush() {}
 

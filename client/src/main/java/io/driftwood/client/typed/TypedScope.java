@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -107,8 +108,21 @@ public final class TypedScope implements Context, AutoCloseable {
 
     /** Several objects, in the time that it takes to get one. Each is of an instant of its own. */
     public <T> List<T> getAll(List<Handle<T>> objects) {
-        var reads =
-                objects.stream().map(object -> readAsync(object, Fetch.alone())).toList();
+        return readAll(objects, scope.forOneCall().async()::read);
+    }
+
+    /**
+     * As {@link #getAll}, but it neither waits for transactions that are adding to the objects nor holds new ones back. So a field may lack
+     * the latest adds, even one that this program has just had confirmed. It never shows one that does not commit.
+     */
+    public <T> List<T> estimateAll(List<Handle<T>> objects) {
+        return readAll(objects, scope.forOneCall().async()::estimate);
+    }
+
+    private <T> List<T> readAll(List<Handle<T>> objects, BiFunction<Ref, ReadPath, CompletableFuture<View>> how) {
+        var reads = objects.stream()
+                .map(object -> schema.read(object, Fetch.<T>alone(), how))
+                .toList();
         return reads.stream().map(read -> await(read).value()).toList();
     }
 

@@ -124,7 +124,7 @@ public final class PlanningService implements AutoCloseable {
         return moved;
     }
 
-    /** Moves an order to the emptiest of these voyages. */
+    /** Moves an order to the emptiest of these voyages, going by counts that may lack the latest bookings. */
     public OrderTerms replanAmong(TypedTransaction tx, String id, List<Integer> candidates) {
         return replan(tx, id, emptiestFirst(tx, candidates).subList(0, LEGS));
     }
@@ -154,7 +154,7 @@ public final class PlanningService implements AutoCloseable {
     }
 
     private List<Integer> emptiestFirst(TypedTransaction tx, List<Integer> voyages) {
-        List<Integer> sailing = tx.peek().getAll(handles(voyages)).stream()
+        List<Integer> sailing = tx.peek().estimateAll(handles(voyages)).stream()
                 .filter(voyage -> !voyage.cancelled())
                 .sorted(Comparator.comparingLong(Voyage::room).reversed())
                 .map(Voyage::number)

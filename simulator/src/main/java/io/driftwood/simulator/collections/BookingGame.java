@@ -88,9 +88,18 @@ final class BookingGame implements Game {
         if (lot < 55) replan(turn, () -> {}, () -> {});
         else if (lot < 70) expectAsSeen(turn, vessel);
         else if (lot < 78) saw(turn, vessel, turn.get(book().vessel(vessel)).booked());
+        else if (lot < 80) estimate(turn, vessel);
         else if (lot < 92) turn.transact(() -> readFields(turn));
         else if (lot < 96) turn.transact(() -> survey(turn));
         else turn.migrate(book().vessel(vessel).ref());
+    }
+
+    /** X10: it may lack adds, but whichever it has keep their bounds. */
+    private void estimate(Turn turn, int vessel) {
+        Vessel seen = turn.scope.estimateAll(List.of(book().vessel(vessel))).getFirst();
+        turn.require(
+                seen.capacity() == book().capacity(vessel) && seen.booked() >= 0 && seen.booked() <= seen.capacity(),
+                seen + " is within its bounds");
     }
 
     /** X14. It replans, or only checks, on the condition that a vessel is still as it has seen it. */
