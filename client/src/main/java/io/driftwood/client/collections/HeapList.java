@@ -247,8 +247,8 @@ public final class HeapList<T> implements AutoCloseable {
      * Sets elements from an index on. In a scope that is one atomic batch for each page, so a refusal of any but the first
      * is a {@link PartlyDoneException}.
      */
-    public void setAll(Context context, long from, List<Handle<T>> elements) {
-        if (!elements.isEmpty()) write(context, under -> setFrom(under, from, elements));
+    public void setAll(Context caller, long from, List<Handle<T>> elements) {
+        if (!elements.isEmpty()) write(Parts.forOneCall(caller), under -> setFrom(under, from, elements));
     }
 
     private void setFrom(Context context, long from, List<Handle<T>> elements) {
@@ -263,6 +263,7 @@ public final class HeapList<T> implements AutoCloseable {
             UnaryOperator<RuntimeException> meaning =
                     done == 0 ? failure -> failure : failure -> Parts.afterSomeEffect("setAll", failure);
             try {
+                if (done > 0 && Parts.isOutOfTime(scope)) throw Parts.outOfTime(done, elements.size());
                 setInOnePage(scope, from + done, elements.subList(done, done + count));
             } catch (OutcomeUnknownException e) {
                 throw late(e, meaning, done + count == elements.size());

@@ -29,7 +29,7 @@ final class IndexedPuts<V> {
     private final Pace pace;
     private final OpenedMap<V> map;
     private final Name name;
-    private final Context caller;
+    private final Context context;
     private final List<EntryWrite<V>> writes;
 
     // One attempt runs at a time, and each begins when the last has ended.
@@ -40,12 +40,15 @@ final class IndexedPuts<V> {
     private boolean hasSaved;
     private @Nullable Throwable refusal;
 
-    /** @param writes are encoded, and their keys differ */
-    IndexedPuts(Pace pace, OpenedMap<V> map, Name name, Context caller, List<EntryWrite<V>> writes) {
+    /**
+     * @param context has one deadline for all the steps
+     * @param writes are encoded, and their keys differ
+     */
+    IndexedPuts(Pace pace, OpenedMap<V> map, Name name, Context context, List<EntryWrite<V>> writes) {
         this.pace = pace;
         this.map = map;
         this.name = name;
-        this.caller = caller;
+        this.context = context;
         this.writes = writes;
         end = writes.size();
     }
@@ -59,8 +62,8 @@ final class IndexedPuts<V> {
     }
 
     private CompletableFuture<Void> step() {
+        if (Parts.isOutOfTime(context)) return fail(refusal != null ? refusal : Parts.outOfTime(done, writes.size()));
         tried = 0;
-        Context context = Parts.forOneCall(caller);
         Function<Context, CompletableFuture<Integer>> put = under -> most == 1 || done + 1 == end
                 ? map.writer().write(pace, under, writes.get(done)).thenApply(old -> 1)
                 : pace.transact((TypedScope) under, this::attempt);

@@ -74,8 +74,7 @@ record ListEnd<T>(Schema schema, ListPages pages) {
             try {
                 return addAt(scope, end, pageAt(scope, end), element);
             } catch (ConflictException pageIsFull) {
-                // The scope is for this one call, so its deadline is the time that is left.
-                if (scope.raw().deadline().toMillis() == 0) throw Parts.lostRace();
+                if (Parts.isOutOfTime(scope)) throw Parts.lostRace();
                 // The first page may only need to grow.
                 if (isFirstTry && end.page > 0) learn(indexOf(new End(end.page + 1, 0)));
                 else size(scope);

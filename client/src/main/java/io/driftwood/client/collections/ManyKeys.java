@@ -23,7 +23,10 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** One call on many keys of a map. In a scope it goes through them a round at a time, so that it never fills the client's queues. */
+/**
+ * One call on many keys of a map. In a scope it goes through them a round at a time, so that it never fills the client's queues. The scope
+ * is {@link Parts#forOneCall for that one call}.
+ */
 record ManyKeys<K, V>(Pace pace, OpenedMap<V> map, Name name) {
     private static final int MAX_ROUND_KEYS = 2048;
     /** Well within what one shard's queue may take, even if the client has many loops. */
@@ -42,13 +45,14 @@ record ManyKeys<K, V>(Pace pace, OpenedMap<V> map, Name name) {
         return entries.map(entry -> new Keyed<>(codec.encode(entry.getKey()), keep.apply(entry.getValue())));
     }
 
-    CompletableFuture<Map<K, V>> getAll(Context caller, List<Keyed<K>> keys, ReadPath path) {
+    CompletableFuture<Map<K, V>> getAll(Context context, List<Keyed<K>> keys, ReadPath path) {
         Map<K, V> found = new LinkedHashMap<>();
         return inRounds(
                         keys.stream().map(each -> map.tree().keyFor(each.key)).toList(),
                         key -> key.length,
                         (round, first) -> {
-                            Context context = Parts.forOneCall(caller);
+                            if (first > 0 && Parts.isOutOfTime(context))
+                                return failedFuture(Parts.outOfTime(first, keys.size()));
                             return pace.after(name.readAsync(
                                             context, () -> map.reader().readAll(pace, context, round, path)))
                                     .thenAccept(values -> {
@@ -61,7 +65,7 @@ record ManyKeys<K, V>(Pace pace, OpenedMap<V> map, Name name) {
                 .thenApply(done -> found);
     }
 
-    CompletableFuture<Void> putAll(Context caller, List<Keyed<V>> entries) {
+    CompletableFuture<Void> putAll(Context context, List<Keyed<V>> entries) {
         // Keys that Java tells apart may be one key here, as 1.0 and 1.00 are.
         Map<byte[], EntryWrite<V>> byKey = new TreeMap<>(Keys.ORDER);
         for (Keyed<V> entry : entries) {
@@ -69,12 +73,13 @@ record ManyKeys<K, V>(Pace pace, OpenedMap<V> map, Name name) {
             byKey.put(write.key(), write);
         }
         List<EntryWrite<V>> writes = List.copyOf(byKey.values());
-        name.joinIfTransaction(caller);
-        if (caller instanceof TypedTransaction tx && !writes.isEmpty())
+        name.joinIfTransaction(context);
+        if (context instanceof TypedTransaction tx && !writes.isEmpty())
             return map.writer().inTransaction.make(pace, tx, writes).thenRun(() -> {});
-        if (!map.indexes().areNone()) return new IndexedPuts<>(pace, map, name, caller, writes).putTheRest();
+        if (!map.indexes().areNone()) return new IndexedPuts<>(pace, map, name, context, writes).putTheRest();
         return inRounds(writes, ManyKeys::bytesOf, (round, first) -> {
-            Context context = Parts.forOneCall(caller);
+            if (first > 0 && Parts.isOutOfTime(context))
+                return failedFuture(Parts.afterSteps("putAll", Parts.outOfTime(first, writes.size())));
             return pace.after(
                     outcomeOf(round.stream().map(write -> put(context, write)).toList(), first > 0));
         });

@@ -131,9 +131,14 @@ final class Parts {
                         cause(failure) instanceof ConflictException ? lostRace() : failure)));
     }
 
-    /** Promise 6: the requests of a call on one key or element have one deadline between them, as those of a transaction have. */
+    /** Promise 6: the requests of a call have one deadline between them, as those of a transaction have. */
     static Context forOneCall(Context caller) {
         return caller instanceof TypedScope scope ? scope.forOneCall() : caller;
+    }
+
+    /** For a scope that is for one call. A request that began now could still be answered, and so could the next. */
+    static boolean isOutOfTime(Context context) {
+        return context instanceof TypedScope scope && scope.raw().deadline().toMillis() == 0;
     }
 
     /** For reads on a call's behalf that are no part of its context. They have its deadline, or for null the client's. */
@@ -141,6 +146,11 @@ final class Parts {
         return caller == null
                 ? heap.scope()
                 : heap.scope(new Source(caller).deadline()).forOneCall();
+    }
+
+    static RefusedException outOfTime(int done, int all) {
+        return new RefusedException("the deadline passed after " + done + " of " + all
+                + " items. Give the scope a longer one, or the call fewer items");
     }
 
     static RefusedException lostRace() {
