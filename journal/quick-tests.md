@@ -64,6 +64,29 @@ Both came before the bounds on heaps. The quick tier took 56 s after an earlier 
 - `TortureTest.collectionPausesNoProgram` was inconclusive, and so skipped, in all three runs, even on its own eight cores. Other work was on those
   cores and on the disk. Whether it reaches a verdict there on a quiet machine is not known.
 
+## When it had grown to 17 minutes
+
+No log of that run had been kept, so single parts were timed at `2ded6fbb`, once each, on a machine with a load of 110 to 180. The wall times of a quiet one are estimates.
+
+| in turn | measured | on a quiet machine |
+|---|---|---|
+| compiling | | 100 s |
+| `timed` | 205 s on 8 cores of its own, and then a torture, which was cut short | 330 s |
+| `embedded` | 20 core-minutes. 520 s on crowded cores | 300 s |
+| `releases` | Not to its end. Its first tests waited for two releases to be built | 290 s, which is what is left of the 17 minutes |
+
+So the critical path was taken to be the cores that are set apart, where the last three took turns. Close behind are the other 24, where the simulator's 1,000 seeds alone take 90 to 120 core-minutes.
+
+| change | by itself |
+|---|---|
+| The five releases are built while everything compiles, and with the JIT's first tier alone | 244 core-seconds for all five, where a build of today's sources with both tiers takes 141. Two builds leave the critical path, and three the first minutes of the process tests |
+| `releases` begins when `embedded` or `own-clusters` has ended, on the cores of whichever is first | Up to its whole length, and never a loss to that path. It runs four clusters where eight had run. Not timed |
+| The simulator's heap has its full size from the start, in huge pages | 64 seeds on 8 cores took 350 core-seconds and 65 s, against 450 and 95, with the same events |
+
+- **`ParallelGC`** with the same pages took 379 core-seconds, so G1 stays.
+- **More forks for `embedded`, or `timed` beside anything,** was not tried. At that load two of `embedded`'s tests and `RollingUpgradeTest` ran out of time.
+- **`StoredIndexKeysTest` is slow because the product is.** A search checks each hit by making all of its value's keys, so 67 values of 1,000 keys cost 67 million.
+
 ## What is left
 
 To go under 5 minutes the tests must use less of the processor. Nodes could share an archive of their classes, and more classes could share a cluster.

@@ -13,6 +13,8 @@ jars=$root/.driftwood/test-repository
 MIN_CORES_SIDE_BY_SIDE=16
 GIB_FOR_EACH_CORE=2
 IN_VIRTUAL_TIME='simulator core raft build'
+# Those that tests run. One that is missing here is built by the first test that needs it.
+RELEASES='d0293a16 c0f53b60 8f28e373 f0ce0b3e 1c855ed'
 
 # The cores that there is memory to keep busy. The JVM is asked, since it knows a container's limits.
 usable_cores() {
@@ -39,6 +41,7 @@ part() {
     # A shell's background jobs would otherwise ignore Ctrl-C.
     trap - INT
     log=$logs/$1.log verdict=passed began=$SECONDS
+    trap 'touch "${log%.log}.ended"' EXIT
     # As a job, since a shell goes on after an error in a command that is a condition.
     (trap - INT && "${@:2}") >"$log" 2>&1 </dev/null &
     wait $! && touch "$logs/$1.passed" || verdict=FAILED
@@ -68,14 +71,17 @@ test_module() {
 
 # each_module OPTION... starts a part for each module that has no parts of its own.
 each_module() {
-  local module niceness heap_mib
+  local module niceness heap_mib jvm
   for module in $(sed -n 's|.*<module>\(.*\)</module>|\1|p' "$root/pom.xml" | grep -vxE 'embedded|system-tests'); do
     case " $IN_VIRTUAL_TIME " in *" $module "*) niceness=10 ;; *) niceness=0 ;; esac
     # Left to itself, each of these JVMs soon fills a quarter of the machine's memory with garbage.
     heap_mib=$((cores > 16 ? 192 * cores : 3072))
-    [ "$module" != simulator ] || heap_mib=$((2 * heap_mib))
+    jvm=-Xmx${heap_mib}m
+    # A seed takes a fifth less processor time in a whole heap of huge pages. Only Linux knows that option.
+    [ "$module" != simulator ] ||
+      jvm="-Xms$((2 * heap_mib))m -Xmx$((2 * heap_mib))m -XX:+IgnoreUnrecognizedVMOptions -XX:+UseTransparentHugePages"
     part "$module" on "$shared_cores" $niceness test_module "$module" \
-      -Djunit.jupiter.execution.parallel.config.dynamic.factor=0.5 "-Dtest.jvmOptions=-Xmx${heap_mib}m" "$@"
+      -Djunit.jupiter.execution.parallel.config.dynamic.factor=0.5 "-Dtest.jvmOptions=$jvm" "$@"
   done
 }
 
@@ -91,6 +97,24 @@ with_own_clusters() {
 compile_for_tests() {
   rm -rf "$jars/io/driftwood"
   maven_apart "$jars" --no-transfer-progress -T 1C -DskipTests install "$@" ${options[@]+"${options[@]}"}
+}
+
+# Builds the earlier releases where ReleaseJars keeps them, on the cores that compiling leaves idle. If one fails, its tests say why.
+build_releases() {
+  local commit releases=$root/.driftwood/releases draft
+  mkdir -p "$releases"
+  for commit in $RELEASES; do
+    (
+      trap - INT
+      if [ ! -d "$releases/$commit" ]; then
+        draft=$(mktemp -d "$releases/unpacking.XXXXXX")
+        git -C "$root" archive "$commit" | tar -xC "$draft" || { rm -r "$draft" && exit; }
+        mv "$draft" "$releases/$commit"
+      fi
+      MAVEN_OPTS="-XX:TieredStopAtLevel=1 ${MAVEN_OPTS:-}" ${shared_cores:+taskset -c "$shared_cores"} \
+        nice -n 10 "$releases/$commit/driftwood" --version
+    ) >/dev/null 2>&1 </dev/null &
+  done
 }
 
 # The ordinary build leaves out the comparisons with other systems, so they are compiled and checked here.
@@ -118,20 +142,24 @@ python_package() {
 }
 
 whole_suite() {
-  compile_for_tests || fail "the build failed."
   if $side_by_side && command -v taskset >/dev/null; then divide_cores; fi
+  ! $side_by_side || build_releases
+  compile_for_tests || fail "the build failed."
   each_module
   in_system_tests system-tests "$shared_cores" -DexcludedGroups=timed,own-cluster "-DforkCount=$(one_for_every 8)"
   with_own_clusters own-clusters "$shared_cores" "$(one_for_every 4)" -Dgroups=own-cluster -DexcludedGroups=timed,releases
   part example on "$shared_cores" 0 test_example
   part python on "$shared_cores" 0 python_package
   part peers on "$shared_cores" 0 peers
-  # These three take turns on the cores that are set apart. Many embedded tests judge deadlines too, though only to the second.
+  # These two take turns on the cores that are set apart. Many embedded tests judge deadlines too, though only to the second.
   in_system_tests timed "$own_cores" -Dgroups=timed -Djunit.jupiter.execution.parallel.enabled=false
   ! $side_by_side || wait $!
   part embedded on "$own_cores" 0 test_module embedded "-DforkCount=$(one_for_every 6)"
-  ! $side_by_side || wait $!
-  with_own_clusters releases "$own_cores" "$(one_for_every 8)" -Dgroups=releases
+  # These start many clusters, so they take the place of whichever such part ends first.
+  local freed=$own_cores
+  until [ -e "$logs/embedded.ended" ] || [ -e "$logs/own-clusters.ended" ]; do sleep 1; done
+  [ -e "$logs/embedded.ended" ] || freed=$shared_cores
+  with_own_clusters releases "$freed" "$(one_for_every 8)" -Dgroups=releases
 }
 
 quick_tier() {
