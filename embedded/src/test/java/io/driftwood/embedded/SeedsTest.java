@@ -195,6 +195,17 @@ class SeedsTest {
         assertNotJoined(other, advice, refusing("the token is wrong"), refusing("the token is wrong"), stray);
     }
 
+    @Test
+    void withNoNameNeitherOfTwoClustersIsJoinedHoweverManySeedsOneHas(EmbeddedCluster cluster) {
+        try (EmbeddedCluster other = EmbeddedCluster.start()) {
+            String stray = other.node(1).address();
+            String why = "is not one of its nodes";
+            assertNotJoined(other, why, stray, cluster.node(1).address());
+            assertNotJoined(
+                    other, why, cluster.node(1).address(), cluster.node(2).address(), stray);
+        }
+    }
+
     /** Neither a program nor a command gets through to it. */
     private static void assertNotJoined(EmbeddedCluster other, String why, String... seeds) {
         Duration patience = Duration.ofSeconds(2);

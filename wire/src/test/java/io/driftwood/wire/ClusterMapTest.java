@@ -1,9 +1,11 @@
 package io.driftwood.wire;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ClusterMapTest {
@@ -28,6 +30,20 @@ class ClusterMapTest {
         ClusterMap salvaged = restored.withAncestry(new Ancestry(1, 0, 0, false, new int[] {1}, new int[0]));
         assertTrue(restored.isRestored() && restored.withProtocol(11).isRestored());
         assertFalse(salvaged.isRestored() || salvaged.withProtocol(11).isRestored());
+    }
+
+    /** The programs of that version take a seed with one of these hashes for their own cluster's. */
+    @Test
+    void fromVersionTenItEndsWithTheHashesOfTheAddressesThatItHasForgotten() {
+        var first = new ClusterMap.NodeEntry(1, "a:1", "a");
+        var second = new ClusterMap.NodeEntry(2, "b:1", "b");
+        var third = new ClusterMap.NodeEntry(3, "c:1", "c");
+        ClusterMap all = ClusterMap.EMPTY.withProtocol(10).withNodes(List.of(first, second, third), 3);
+        assertEquals(List.of(), all.forgotten().hashes());
+        ClusterMap fewer = all.withNodes(List.of(first, second), 3).withNodes(List.of(first), 3);
+        assertEquals(
+                List.of("b:1".hashCode(), "c:1".hashCode()),
+                ClusterMap.read(Reader.of(written(fewer).toArray())).forgotten().hashes());
     }
 
     private static Writer written(ClusterMap map) {
