@@ -216,6 +216,7 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | [Reviewing the checks](reviewing-the-checks.md) | Have someone else read each changed check, and put lost strictness back | 3 of 12 were too wide; 104 scripted bugs are caught |
 | [Checking the new hot path](checking-the-new-hot-path.md) | Check the rewrite independently, by records under faults, by reading, and by its changed tests | 3.4 million calls lost nothing; a cycle could hang, and three checks had become weaker |
 | [A second reading](second-reading.md) | Have someone else read the tests that the fixes changed | 2 of 9 are looser in part |
+| [Tests that shrank](shrunken-tests.md) | Read each deleted case of eight tests against the product, and restore what was lost | 3 checks were lost; most had gone with the lambdas |
 | [Torture](torture.md) | Judge real processes from outside, in rounds, with an exact check | 300,000 calls are checked in seconds; 12 planted bugs are caught |
 | [What torture could not see](torture-blind-spots.md) | Add I/O errors, a hostile client and a tight heap; an inconclusive timing is not a pass | 12 of 13 new faults convict code that had passed an hour |
 | [Torture on cores of its own](quiet-torture.md) | Keep its warm-up, though the first round often breaks promise 7 | The wait of 2 s is its own deadline, reached in a queue before the pause |
@@ -240,4 +241,5 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 
 | entry | decision | what decided it |
 |---|---|---|
+| [Repeated code](repeated-code.md) | Merge only what would have to change together | Most repeated lines are what Java makes us spell out; five pieces of logic were merged |
 | [Names and layout](names.md) | Use the field's word, give each class a name of its own, and let tests hold the layout | 55 names were shared by 121 classes, and one write met three called `Batch` |

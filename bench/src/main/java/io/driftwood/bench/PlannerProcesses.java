@@ -1,13 +1,12 @@
 package io.driftwood.bench;
 
 import io.driftwood.admin.CommandException;
+import io.driftwood.admin.local.LocalNode;
 import io.driftwood.bench.load.Worker;
 import io.driftwood.client.Options;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
@@ -98,14 +97,7 @@ public final class PlannerProcesses implements AutoCloseable {
     }
 
     static List<String> jvmOptions() {
-        try (InputStream in = Objects.requireNonNull(PlannerProcesses.class.getResourceAsStream("/planner.options"))) {
-            return new String(in.readAllBytes(), StandardCharsets.UTF_8)
-                    .lines()
-                    .filter(line -> line.startsWith("-"))
-                    .toList();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        return LocalNode.optionsIn("/planner.options");
     }
 
     private void start(List<String> command) {

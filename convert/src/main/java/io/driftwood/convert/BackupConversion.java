@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 
 /** Restores a backup that an earlier release made. It only reads the backup. */
 public final class BackupConversion {
@@ -38,7 +37,7 @@ public final class BackupConversion {
         if (to.toAbsolutePath().normalize().startsWith(from.toAbsolutePath().normalize()))
             throw new ConversionException(to + " is inside the backup");
         Path unfinished = to.resolve(UNFINISHED);
-        if (Files.exists(to) && !list(to).stream().allMatch(unfinished::equals))
+        if (Files.exists(to) && !FileTrees.list(to).stream().allMatch(unfinished::equals))
             throw new ConversionException(to + " is not empty. If this command was interrupted as it ended, empty it");
         List<Path> sources = DataDirectories.under(from);
         if (sources.isEmpty() || sources.contains(from))
@@ -73,7 +72,7 @@ public final class BackupConversion {
             made.put(share.address(), to.resolve(from.relativize(source)));
         }
         DurableFiles.syncTree(unfinished);
-        for (Path each : list(unfinished)) DurableFiles.move(each, to.resolve(each.getFileName()));
+        for (Path each : FileTrees.list(unfinished)) DurableFiles.move(each, to.resolve(each.getFileName()));
         DurableFiles.delete(unfinished);
         return made;
     }
@@ -95,12 +94,5 @@ public final class BackupConversion {
         if (allowsKilled) command.add("--allow-killed");
         String failure = release.failureOf(command);
         if (failure != null) throw new ConversionException(failure);
-    }
-
-    /** Without what a volume has at its top. */
-    private static List<Path> list(Path directory) throws IOException {
-        try (Stream<Path> entries = Files.list(directory)) {
-            return entries.filter(entry -> !entry.endsWith("lost+found")).toList();
-        }
     }
 }

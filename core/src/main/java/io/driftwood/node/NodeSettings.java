@@ -4,6 +4,7 @@ import io.driftwood.directory.DirectorySettings;
 import io.driftwood.gc.CollectorSettings;
 import io.driftwood.raft.ReplicationSettings;
 import io.driftwood.storage.StorageSettings;
+import io.driftwood.wire.ClusterNames;
 import io.driftwood.wire.Site;
 import java.util.Comparator;
 import java.util.List;
@@ -43,9 +44,8 @@ public record NodeSettings(
     }
 
     public static void checkClusterName(String name) {
-        if (!name.matches("[A-Za-z0-9._-]{1,64}"))
-            throw new IllegalArgumentException(
-                    "a cluster's name has up to 64 letters, digits, dots, dashes and underscores");
+        if (!ClusterNames.isValid(name))
+            throw new IllegalArgumentException("a cluster's name has " + ClusterNames.RULE);
     }
 
     /** F4: a node with an empty disk must not join what may be left of the cluster that a backup is of. */
@@ -84,11 +84,6 @@ public record NodeSettings(
     public NodeSettings with(DirectorySettings next) {
         return new NodeSettings(
                 cluster, address, site, seeds, memoryLimitBytes, next, collector, replication, storage, loops);
-    }
-
-    public NodeSettings with(CollectorSettings next) {
-        return new NodeSettings(
-                cluster, address, site, seeds, memoryLimitBytes, directory, next, replication, storage, loops);
     }
 
     public NodeSettings with(ReplicationSettings next) {

@@ -9,6 +9,7 @@ import io.driftwood.client.Options;
 import io.driftwood.client.RefusedException;
 import io.driftwood.node.NodeSettings;
 import io.driftwood.server.ServerSettings;
+import io.driftwood.server.disk.FileTrees;
 import io.driftwood.transport.Address;
 import io.driftwood.transport.Credentials;
 import io.driftwood.wire.AdminCommand;
@@ -262,8 +263,8 @@ public final class EmbeddedCluster implements AutoCloseable {
         operator.close();
         nodes.forEach(EmbeddedNode::kill);
         ports.forEach(ReservedPort::release);
-        try (Stream<Path> paths = Files.walk(directory)) {
-            for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) Files.delete(path);
+        try {
+            FileTrees.delete(directory);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

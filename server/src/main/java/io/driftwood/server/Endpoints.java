@@ -4,7 +4,6 @@ import io.driftwood.directory.NodeSelector;
 import io.driftwood.node.NodeHealth;
 import io.driftwood.server.PageServer.Page;
 import io.driftwood.transport.Address;
-import java.io.IOException;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -35,11 +34,7 @@ public final class Endpoints implements AutoCloseable {
     private volatile @Nullable Started node;
 
     public Endpoints(Address address) {
-        try {
-            http = new PageServer(address.resolve(), this::page);
-        } catch (IOException e) {
-            throw new IllegalArgumentException("cannot serve HTTP on " + address + ": " + e.getMessage(), e);
-        }
+        http = PageServer.serve(address, this::page);
     }
 
     int port() {

@@ -3,6 +3,7 @@ package io.driftwood.server;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.driftwood.transport.Address;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -41,8 +42,19 @@ public final class PageServer implements AutoCloseable {
     /** A thread outlasts its connection while it waits for a page. */
     private final ExecutorService threads;
 
-    /** @param pages by their paths and queries */
-    public PageServer(InetSocketAddress address, BiFunction<String, String, Page> pages) throws IOException {
+    /**
+     * @param pages by their paths and queries
+     * @throws IllegalArgumentException if it can't listen there
+     */
+    public static PageServer serve(Address address, BiFunction<String, String, Page> pages) {
+        try {
+            return new PageServer(address.resolve(), pages);
+        } catch (IOException e) {
+            throw new IllegalArgumentException("cannot serve HTTP on " + address + ": " + e.getMessage(), e);
+        }
+    }
+
+    PageServer(InetSocketAddress address, BiFunction<String, String, Page> pages) throws IOException {
         this(address, pages, Thread.ofPlatform().name("driftwood-http").daemon().factory());
     }
 

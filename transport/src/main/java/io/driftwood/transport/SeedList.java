@@ -1,5 +1,6 @@
 package io.driftwood.transport;
 
+import io.driftwood.wire.ClusterNames;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -58,9 +59,9 @@ public record SeedList(String cluster, List<String> addresses) {
      */
     public static String clusterIn(String text) {
         String name = String.join(" ", words(text).toList());
-        if (!name.matches("[A-Za-z0-9._-]{1,64}"))
-            throw new IllegalArgumentException("'" + text
-                    + "' is not a cluster's name, which has up to 64 letters, digits, dots, dashes and underscores");
+        if (!ClusterNames.isValid(name))
+            throw new IllegalArgumentException(
+                    "'" + text + "' is not a cluster's name, which has " + ClusterNames.RULE);
         return name;
     }
 

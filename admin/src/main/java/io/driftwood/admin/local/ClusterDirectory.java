@@ -3,6 +3,7 @@ package io.driftwood.admin.local;
 import io.driftwood.admin.ClusterOptions;
 import io.driftwood.admin.CommandException;
 import io.driftwood.server.disk.DurableFiles;
+import io.driftwood.server.disk.FileTrees;
 import io.driftwood.transport.TextFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -138,9 +139,8 @@ record ClusterDirectory(Path path) {
     }
 
     static void delete(Path tree) {
-        if (!Files.exists(tree)) return;
-        try (Stream<Path> paths = Files.walk(tree)) {
-            for (Path each : paths.sorted(Comparator.reverseOrder()).toList()) Files.delete(each);
+        try {
+            FileTrees.delete(tree);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -38,7 +38,7 @@ public final class LocalNode {
     }
 
     /** Those of the JVM that a resource has, as the launcher would pass them. */
-    static List<String> optionsIn(String resource) {
+    public static List<String> optionsIn(String resource) {
         try (InputStream in = Objects.requireNonNull(LocalNode.class.getResourceAsStream(resource))) {
             return new String(in.readAllBytes(), StandardCharsets.UTF_8)
                     .lines()

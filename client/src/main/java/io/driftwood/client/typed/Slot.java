@@ -134,10 +134,6 @@ record Slot(
         }
     }
 
-    boolean hasMore(@Nullable Object plain) {
-        return member.type().structure().hasMore(plain, Structure.Nulls.COUNT);
-    }
-
     /** @param refs gives what an index into {@link #listIn} stands for */
     @Nullable
     Object plainIn(View view, IntFunction<Object> refs) {

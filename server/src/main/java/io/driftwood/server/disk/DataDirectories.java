@@ -5,7 +5,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** Finds the nodes' data directories in a backup, or in a local cluster's directory. */
 public final class DataDirectories {
@@ -28,12 +27,7 @@ public final class DataDirectories {
     }
 
     private static void search(Path directory, int depth, List<Path> found, List<Path> emptied) throws IOException {
-        List<Path> entries;
-        try (Stream<Path> all = Files.list(directory)) {
-            // Only root can read what a volume has at its top.
-            entries =
-                    all.filter(entry -> !entry.endsWith("lost+found")).sorted().toList();
-        }
+        List<Path> entries = FileTrees.list(directory);
         if (entries.stream().anyMatch(DataDirectories::isRecord)) {
             found.add(directory);
         } else if (entries.contains(directory.resolve(DirectoryLock.FILE))

@@ -7,7 +7,6 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** Fills an empty directory by way of another inside it, so that what a crash leaves is not taken for the result. */
 public final class StagedDirectory {
@@ -27,7 +26,7 @@ public final class StagedDirectory {
         try {
             contents.writeTo(stage);
             DurableFiles.syncTree(stage);
-            for (Path each : list(stage)) Files.move(each, to.resolve(stage.relativize(each)), ATOMIC_MOVE);
+            for (Path each : FileTrees.list(stage)) Files.move(each, to.resolve(stage.relativize(each)), ATOMIC_MOVE);
         } finally {
             FileTrees.delete(stage);
         }
@@ -52,21 +51,12 @@ public final class StagedDirectory {
             throw taken;
         }
         // Another command may have come and gone since the first look.
-        if (list(directory).equals(List.of(claim))) return claim;
+        if (FileTrees.list(directory).equals(List.of(claim))) return claim;
         Files.delete(claim);
         throw taken;
     }
 
     private static boolean isEmpty(Path directory) throws IOException {
-        return !Files.exists(directory) || list(directory).isEmpty();
-    }
-
-    /** Without what a volume has at its top, which only root can read. */
-    private static List<Path> list(Path directory) throws IOException {
-        try (Stream<Path> entries = Files.list(directory)) {
-            return entries.filter(entry -> !entry.endsWith("lost+found"))
-                    .sorted()
-                    .toList();
-        }
+        return !Files.exists(directory) || FileTrees.list(directory).isEmpty();
     }
 }

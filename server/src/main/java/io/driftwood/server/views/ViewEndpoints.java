@@ -8,7 +8,6 @@ import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
-import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -23,11 +22,7 @@ public final class ViewEndpoints implements AutoCloseable {
 
     public ViewEndpoints(Address address, ViewServer server) {
         this.server = server;
-        try {
-            http = new PageServer(address.resolve(), (path, _) -> page(path));
-        } catch (IOException e) {
-            throw new IllegalArgumentException("cannot serve HTTP on " + address + ": " + e.getMessage(), e);
-        }
+        http = PageServer.serve(address, (path, _) -> page(path));
     }
 
     private Page page(String path) {

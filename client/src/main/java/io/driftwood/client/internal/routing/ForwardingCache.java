@@ -14,7 +14,6 @@ public final class ForwardingCache {
 
     private Table newer = new Table(1);
     private Table older = new Table(1);
-    private int clearings;
 
     /** The hint, or the reference itself. */
     public long locationOf(long home) {
@@ -35,17 +34,6 @@ public final class ForwardingCache {
 
     public void forget(long home) {
         put(home, home);
-    }
-
-    public void clear() {
-        clearings++;
-        newer = new Table(1);
-        older = new Table(1);
-    }
-
-    /** Changes whenever all hints are dropped, even the latest. */
-    public int clearings() {
-        return clearings;
     }
 
     /** Pairs of home and location, probed linearly. Every request looks here, so nothing is boxed. */

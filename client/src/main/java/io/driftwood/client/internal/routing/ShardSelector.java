@@ -115,11 +115,6 @@ public final class ShardSelector {
         return loop.now() - room.avoidUntilNs < 0 ? Fullness.FULL.code() + 1 : room.byMap.code();
     }
 
-    /** Whether it has less room than another. */
-    public boolean isShortOfRoom(int shard) {
-        return rank(shard) > least.code();
-    }
-
     /** The shard itself, unless it is short of room and another is less so. */
     public int orRoomier(int shard) {
         int rank = rank(shard);

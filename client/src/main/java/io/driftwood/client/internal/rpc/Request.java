@@ -92,9 +92,6 @@ public abstract class Request {
     /** What it last conflicted on, or waited for. */
     protected @Nullable Culprit culprit;
 
-    /** Those of the hints when it began to be located. */
-    int clearings;
-
     /** The latest location that it was sent to in vain, or null. */
     long lastMissing;
 
