@@ -1,6 +1,6 @@
 # long-dead-node-counts-for-its-zone: the directory stays a voter short when a zone has lost its nodes one by one
 
-**Status.** Open. Nothing is lost, and no answer is wrong.
+**Status.** Fixed.
 
 **Found by** the simulator: "the cluster does not repair itself".
 
@@ -10,9 +10,13 @@ Its shards were repaired, and calls and cycles went on. But the directory kept i
 **Cause.** It is what [lost-zone-keeps-directory-voter](lost-zone-keeps-directory-voter.md) left. The directory waits for a zone of several nodes that is down, since any replacement would give
 another zone three voters of five. The first node had never been forgotten, so the zone counted as two.
 
-**Why it is open.** The planner can't tell this from an outage. To count only nodes that hold something is wrong, since an outage empties a zone's nodes too. To compare when they fell silent
-fails in this very run, where the coordinator restarted, and both had been silent for as long as it knew. The map would have to record that a node has been replaced, and when.
+**Fix.** The map records the nodes that died alone: those that were found dead while another node of their zone was up, or as the last of their zone. They don't count for the zone until they are heard again.
+In an outage none is recorded, since every node of the zone is suspect by the time that the first is dead. The record is new in protocol 11. Until an upgrade is finished the directory waits as before, and `drain` ends that.
 
-**Way out.** `drain` the dead voter. By reading, to `forget` the first node does as well, and `status` suggests that.
+Two rules that need no record were rejected. To count only nodes that hold something is wrong, since an outage empties a zone's nodes too. To compare when they fell silent
+fails in this very run, where the coordinator restarted, and both had been silent for as long as it knew.
 
-**Test.** `ZonePlacementTest.soIsAZonesLastNode`. A sweep of the simulator can meet it again.
+**Tests.** `ZonePlacementTest.soIsAZonesLastNode` and the two after it, and `ZoneOutageTest.aZoneThatLosesItsNodesOneByOneIsNotWaitedForEvenByANewCoordinator`, which catches the planted `lone-deaths-forgotten`.
+
+**Cost.** If just one node of a zone comes back from an outage, and then dies, the zone is not waited for. The directory then has three voters of five in one zone until any node of the lost one is back.
+Shards are placed as before: for them such a zone is still down.

@@ -10,6 +10,6 @@
 
 **Fix.** The directory waits only for a zone of several nodes, and not for a node that is being drained. It spreads out again if the zone comes back.
 
-**Test.** `ZonePlacementTest.butAZonesOnlyNodeIsReplaced` and `aDeadVoterThatIsDrainedIsReplacedThoughItsZoneIsDown`. [One case is left](long-dead-node-counts-for-its-zone.md).
+**Test.** `ZonePlacementTest.butAZonesOnlyNodeIsReplaced` and `aDeadVoterThatIsDrainedIsReplacedThoughItsZoneIsDown`. [One case was left](long-dead-node-counts-for-its-zone.md), and fixed later.
 
 **Cost.** Beside two large zones, a third of one node that is down for longer than `grace` leaves the directory with a majority in one zone until it is back.

@@ -139,6 +139,27 @@ class ZoneOutageTest {
                 .toList();
     }
 
+    @Test
+    void aZoneThatLosesItsNodesOneByOneIsNotWaitedForEvenByANewCoordinator() {
+        try (TestCluster cluster = cluster(1)) {
+            long twoGracePeriodsNs = 2 * cluster.settings.graceNs();
+            kill(cluster, 3);
+            cluster.run(twoGracePeriodsNs);
+            assertTrue(map(cluster).directoryGroup().isOn(idOf(cluster, 6)));
+            kill(cluster, 1, 2, 4, 5, 6);
+            start(cluster, 1, 2, 4, 5, 6, 7);
+            cluster.run(10_000 * MS);
+            kill(cluster, 6);
+            cluster.run(twoGracePeriodsNs);
+            assertEquals(5, map(cluster).directory().length);
+            for (ServerNode node : cluster.nodes()) assertTrue(node.health().ready(), node.health()::toString);
+        }
+    }
+
+    private static int idOf(TestCluster cluster, int node) {
+        return Objects.requireNonNull(map(cluster).nodeAt("n" + node)).id();
+    }
+
     static IntStream seeds() {
         return IntStream.range(0, 12);
     }

@@ -3,6 +3,7 @@ package io.driftwood.system;
 import static java.util.stream.Collectors.joining;
 
 import io.driftwood.wire.Coded;
+import io.driftwood.wire.LoneDeaths;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Salvages;
@@ -128,8 +129,9 @@ record Specimen(String name, Map<String, String> values, String bytes) {
                         make(map.getActualTypeArguments()[0], path + ".key"),
                         make(map.getActualTypeArguments()[1], path + ".value")));
             if (!(generic instanceof Class<?> type)) throw new AssertionError("can't make up a " + generic);
-            // It is pinned by itself, so that the maps which lack it stay pinned as they were released.
+            // These are pinned by themselves, so that the maps which lack them stay pinned as they were released.
             if (type == Salvages.class && !path.isEmpty()) return Salvages.NONE;
+            if (type == LoneDeaths.class && !path.isEmpty()) return LoneDeaths.NONE;
             if (type.isRecord()) return makeRecord(type, path.isEmpty() ? "" : path + ".");
             if (type.isSealed() && type.isInterface()) return make(type.getPermittedSubclasses()[0], path);
             if (type == Reader.class) return Reader.of((byte[]) make(byte[].class, path));

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param protocol the version of the protocol that is in force: see {@link VersionRange}
  * @param hasFormer whether its data is from a cluster that may have gone on (H9): see {@link #isRestored}. Version 9 can't say
  * @param forgotten likewise, it has only those that were forgotten under version 10
+ * @param loneDeaths none before {@link LoneDeaths#SINCE_PROTOCOL}
  */
 public record ClusterMap(
         long cluster,
@@ -33,16 +34,19 @@ public record ClusterMap(
         Ancestry ancestry,
         int protocol,
         boolean hasFormer,
-        ForgottenNodes forgotten) {
+        ForgottenNodes forgotten,
+        LoneDeaths loneDeaths) {
     public static final int ORIGIN_BITS = 21;
     public static final ClusterMap EMPTY = new ClusterMap(0, 0, List.of(), new int[0], List.of(), 0);
 
     private static final int HAS_FORMER = 1;
     private static final int HAS_SALVAGES = 2;
+    private static final int HAS_LONE_DEATHS = 4;
 
     public ClusterMap {
         nodes = nodes.stream().sorted(Comparator.comparingInt(NodeEntry::id)).toList();
         shards = shards.stream().sorted(Comparator.comparingInt(ShardEntry::id)).toList();
+        if (protocol < LoneDeaths.SINCE_PROTOCOL) loneDeaths = LoneDeaths.NONE;
     }
 
     /** The map of a cluster that has never lost a node or a shard. */
@@ -60,7 +64,8 @@ public record ClusterMap(
                 Ancestry.NONE,
                 VersionRange.SPOKEN.oldest(),
                 false,
-                ForgottenNodes.NONE);
+                ForgottenNodes.NONE,
+                LoneDeaths.NONE);
     }
 
     /**
@@ -300,7 +305,8 @@ public record ClusterMap(
                 next,
                 protocol,
                 hasFormer,
-                forgotten);
+                forgotten,
+                loneDeaths);
     }
 
     public ClusterMap withProtocol(int next) {
@@ -316,7 +322,8 @@ public record ClusterMap(
                 ancestry,
                 next,
                 next >= Salvages.SINCE_PROTOCOL ? isRestored() : hasFormer,
-                forgotten);
+                forgotten,
+                loneDeaths);
     }
 
     public ClusterMap withFormer(boolean next) {
@@ -332,7 +339,25 @@ public record ClusterMap(
                 ancestry,
                 protocol,
                 next && protocol >= 10,
-                forgotten);
+                forgotten,
+                loneDeaths);
+    }
+
+    public ClusterMap withLoneDeaths(LoneDeaths next) {
+        return new ClusterMap(
+                cluster,
+                version,
+                nodes,
+                directoryGroup,
+                shards,
+                rootShard,
+                highestNode,
+                highestShard,
+                ancestry,
+                protocol,
+                hasFormer,
+                forgotten,
+                next);
     }
 
     public ClusterMap withVersion(long next) {
@@ -348,7 +373,8 @@ public record ClusterMap(
                 ancestry,
                 protocol,
                 hasFormer,
-                forgotten);
+                forgotten,
+                loneDeaths);
     }
 
     public ClusterMap withNodes(List<NodeEntry> next, int highest) {
@@ -364,7 +390,8 @@ public record ClusterMap(
                 ancestry,
                 protocol,
                 hasFormer,
-                protocol >= 10 ? forgotten.after(addressesOf(nodes), addressesOf(next)) : forgotten);
+                protocol >= 10 ? forgotten.after(addressesOf(nodes), addressesOf(next)) : forgotten,
+                loneDeaths);
     }
 
     private static List<String> addressesOf(List<NodeEntry> nodes) {
@@ -388,7 +415,8 @@ public record ClusterMap(
                 ancestry,
                 protocol,
                 hasFormer,
-                forgotten);
+                forgotten,
+                loneDeaths);
     }
 
     /** The first shard ever to open keeps the named roots. */
@@ -412,7 +440,8 @@ public record ClusterMap(
                 ancestry,
                 protocol,
                 hasFormer,
-                forgotten);
+                forgotten,
+                loneDeaths);
     }
 
     public void write(Writer out) {
@@ -425,9 +454,11 @@ public record ClusterMap(
         if (protocol < 10) return;
         boolean hasSalvages =
                 protocol >= Salvages.SINCE_PROTOCOL && !ancestry.salvages().isEmpty();
-        out.u8((hasFormer ? HAS_FORMER : 0) | (hasSalvages ? HAS_SALVAGES : 0));
+        boolean hasLoneDeaths = !loneDeaths.nodes().isEmpty();
+        out.u8((hasFormer ? HAS_FORMER : 0) | (hasSalvages ? HAS_SALVAGES : 0) | (hasLoneDeaths ? HAS_LONE_DEATHS : 0));
         if (hasSalvages) ancestry.salvages().write(out);
         forgotten.write(out);
+        if (hasLoneDeaths) loneDeaths.write(out);
     }
 
     public static ClusterMap read(Reader in) {
@@ -455,6 +486,7 @@ public record ClusterMap(
                 ancestry,
                 protocol,
                 (flags & HAS_FORMER) != 0,
-                protocol >= 10 ? ForgottenNodes.read(in) : ForgottenNodes.NONE);
+                protocol >= 10 ? ForgottenNodes.read(in) : ForgottenNodes.NONE,
+                (flags & HAS_LONE_DEATHS) != 0 ? LoneDeaths.read(in) : LoneDeaths.NONE);
     }
 }

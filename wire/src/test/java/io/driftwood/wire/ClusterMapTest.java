@@ -25,6 +25,24 @@ class ClusterMapTest {
     }
 
     @Test
+    void loneDeathsEndTheMapAndOnlyFromVersionEleven() {
+        var deaths = new LoneDeaths(List.of(7));
+        ClusterMap plain = ClusterMap.EMPTY.withProtocol(11);
+        Writer expected = written(plain);
+        byte[] bytes = expected.truncate(expected.length() - Integer.BYTES - 1)
+                .u8(4)
+                .i32(0)
+                .i32(1)
+                .i32(7)
+                .toArray();
+        assertArrayEquals(bytes, written(plain.withLoneDeaths(deaths)).toArray());
+        assertArrayEquals(bytes, written(ClusterMap.read(Reader.of(bytes))).toArray());
+        ClusterMap ten = plain.withProtocol(10);
+        assertArrayEquals(
+                written(ten).toArray(), written(ten.withLoneDeaths(deaths)).toArray());
+    }
+
+    @Test
     void aClusterThatVersionTenFoundedCountsAsRestoredUnlessItHadALoss() {
         ClusterMap restored = ClusterMap.EMPTY.withProtocol(10).withFormer(true);
         ClusterMap salvaged = restored.withAncestry(new Ancestry(1, 0, 0, false, new int[] {1}, new int[0]));

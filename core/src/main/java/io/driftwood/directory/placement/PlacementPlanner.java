@@ -37,12 +37,14 @@ public final class PlacementPlanner {
 
     private final PlacementModel model;
     private final DirectorySettings settings;
+    private final ZoneLosses losses;
     private final int shardsPerNode;
     private int steps;
 
     private PlacementPlanner(PlacementModel model, DirectorySettings settings) {
         this.model = model;
         this.settings = settings;
+        losses = new ZoneLosses(model);
         shardsPerNode = model.shardsPerNode(settings);
         steps = Math.clamp(MAX_NODE_VISITS / Math.max(1, model.nodes.size()), REPLICATION_FACTOR, MAX_NEW_SHARDS);
     }
@@ -72,7 +74,7 @@ public final class PlacementPlanner {
         MemoryShares.assign(model, settings.shardCapBytes());
         handover.holdBack();
         Suspensions.assign(model);
-        return model.toMap();
+        return model.toMap().withLoneDeaths(planner.losses.toRecord());
     }
 
     /** Balancing meanwhile could spread the free memory so thin that no node had room for its new member. */
@@ -217,10 +219,10 @@ public final class PlacementPlanner {
 
     /**
      * A zone's worth of such repairs must leave the rest room to work, and the directory must not come to depend on one zone while
-     * another is only down. The death of a zone's one node is no outage, and a node that is drained is not coming back.
+     * another is only down. The death of a zone's last node is no outage, and a node that is drained is not coming back.
      */
     private @Nullable NodeModel bestStopgap(GroupModel group, NodeModel leaving) {
-        boolean awaitsZone = leaving.zone.nodes > 1 && !leaving.entry.draining();
+        boolean awaitsZone = losses.hasCompany(leaving) && !leaving.entry.draining();
         Predicate<NodeModel> suits = group.id == Refs.DIRECTORY
                 ? node -> !awaitsZone
                         || group.members.size() <= REPLICATION_FACTOR

@@ -4,9 +4,9 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.directory.NodeObservations.Liveness;
-import io.driftwood.testing.KnownBug;
 import io.driftwood.wire.ClusterMap.NodeEntry;
 import io.driftwood.wire.ClusterMap.ShardEntry;
+import io.driftwood.wire.LoneDeaths;
 import io.driftwood.wire.Site;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -133,13 +133,16 @@ class ZonePlacementTest {
     }
 
     /** Zone "lone" has lost node 1, and long afterwards node 8, which had taken its place in the directory. */
-    private static ObedientCluster havingLostAZoneNodeByNode() {
+    private static ObedientCluster havingLostAZoneNodeByNode(int protocol) {
         ObedientCluster cluster = new ObedientCluster();
+        cluster.map = cluster.map.withProtocol(protocol);
         cluster.zones = node -> node == 1 || node == 8 ? "lone" : "z" + node % 2;
         lose(cluster.join(7).settle(), "lone");
         cluster.settle().join(1).settle();
         assertTrue(cluster.map.directoryGroup().isOn(8));
-        lose(cluster, "lone");
+        // A new coordinator has heard neither.
+        for (int node : new int[] {1, 8}) cluster.down.put(node, Liveness.SUSPECT);
+        lose(cluster.settle(), "lone");
         return cluster.settle();
     }
 
@@ -150,14 +153,37 @@ class ZonePlacementTest {
     }
 
     @Test
-    @KnownBug("long-dead-node-counts-for-its-zone")
     void soIsAZonesLastNode() {
-        assertEquals(5, directorysLiveMembers(havingLostAZoneNodeByNode()));
+        assertEquals(5, directorysLiveMembers(havingLostAZoneNodeByNode(LoneDeaths.SINCE_PROTOCOL)));
+    }
+
+    @Test
+    void nodesThatHaveComeBackCountForTheirZoneAgain() {
+        ObedientCluster cluster = havingLostAZoneNodeByNode(LoneDeaths.SINCE_PROTOCOL);
+        cluster.down.clear();
+        assertEquals(LoneDeaths.NONE, cluster.settle().map.loneDeaths());
+        lose(cluster, "lone");
+        assertTrue(directorysLiveMembers(cluster) < 5);
+    }
+
+    @Test
+    void aZoneWhoseNodesAreFoundDeadOneAfterAnotherIsStillWaitedFor() {
+        ObedientCluster cluster = inZones(3, 12, 1);
+        cluster.map = cluster.map.withProtocol(LoneDeaths.SINCE_PROTOCOL);
+        for (Liveness state : List.of(Liveness.SUSPECT, Liveness.DEAD)) {
+            for (int node = 1; node <= 4; node++) {
+                cluster.down.put(node, state);
+                cluster.settle();
+            }
+        }
+        assertEquals(LoneDeaths.NONE, cluster.map.loneDeaths());
+        assertEquals(4, directorysLiveMembers(cluster));
     }
 
     @Test
     void aDeadVoterThatIsDrainedIsReplacedThoughItsZoneIsDown() {
-        ObedientCluster cluster = havingLostAZoneNodeByNode();
+        ObedientCluster cluster = havingLostAZoneNodeByNode(LoneDeaths.SINCE_PROTOCOL - 1);
+        assertEquals(4, directorysLiveMembers(cluster));
         List<NodeEntry> nodes = cluster.map.nodes().stream()
                 .map(node -> node.withDraining(node.id() == 8))
                 .toList();
