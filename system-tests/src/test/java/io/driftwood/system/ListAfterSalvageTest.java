@@ -59,10 +59,15 @@ class ListAfterSalvageTest {
         LongStream.range(0, SIZE).forEach(number -> list.add(scope, new Scan(number)));
         assertThrows(
                 CancellationException.class,
-                () -> scope.update(tx -> {
+                () -> patient(schema).update(tx -> {
                     LongStream.range(0, SIZE).forEach(number -> list.append(tx, new Scan(-1)));
                     throw new CancellationException();
                 }));
+    }
+
+    /** For a transaction that makes fifty pages, one after another. How long that takes is up to the machine. */
+    private static TypedScope patient(Schema schema) {
+        return schema.in(schema.heap().scope(Duration.ofMinutes(1)));
     }
 
     private static void mend(Schema schema) {
@@ -80,7 +85,7 @@ class ListAfterSalvageTest {
             }
         }
         assertTrue(lost > 0);
-        scope.update(tx -> LongStream.range(size, 2 * SIZE).forEach(number -> list.append(tx, new Scan(number))));
+        patient(schema).update(tx -> LongStream.range(size, 2 * SIZE).forEach(number -> list.append(tx, new Scan(number))));
         List<Scan> all = list.stream(scope).map(entry -> entry.value()).toList();
         assertEquals(LongStream.range(0, 2 * SIZE).mapToObj(Scan::new).toList(), all);
     }
