@@ -114,6 +114,9 @@ An independent check saw both steps on real nodes, though never the failure itse
   - **Not changed.**
 - **`TortureTest` failed once at `a5fb0954`, under a load of six times the cores.** A transaction that only read was refused after 2,594 ms, where the check allows 2,500. Reads took 48 ms at the median in that run. That the load was the cause is likely, but not shown.
   - **Not traced.**
+- **`ListAfterSalvageTest` failed twice under a load of six times the cores,** with a `RefusedException` as it filled its list. `TortureTest` had late calls in one of those runs.
+  - **The test was wrong.** One transaction makes fifty pages, one after another, and had the default 5 s. On four cores it took 0.95 s when they were idle, 2.6 s beside 8 busy loops and 3.6 s beside 24. Beside 48 it was refused, as having "used up its own deadline".
+    The two such transactions now have a minute. The first failures' logs are gone, so only the exception and the place match. `TortureTest`'s calls were not traced.
 - **An outside run of `upgrade` had one call miss its deadline,** on four shared cores. It was not repeated.
   - **Not traced.**
 - **`ContainerMemoryTest` failed once, beside a second suite on the same disk.** One of some 32 blocking writes of 500 KB was refused as an overload. [slow-taken-for-overload](bugs/slow-taken-for-overload.md) has its likely cause.

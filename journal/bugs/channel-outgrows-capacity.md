@@ -14,6 +14,9 @@ Any leased message may come back, and none may be dropped. So every rule that ho
 
 A wider bound, such as twice the capacity, fails in the same way for a program that leases that many. The excess is at most the number of messages that were leased at the latest send.
 
+The outside check meets it in most runs, as D64. One case was traced in its record: the channel for two held three, and one of them was a repeat that an interrupted receive had just given back.
+A plain receive could keep its room for a second or so, which would hide that case. But every send to a full channel would then wait for an acknowledgement too, and a pause would still pass the bound, so it was not built.
+
 **Tests.** `MessagesTest.messagesThatComeBackLeaveAChannelWithinItsCapacity` is expected to fail.
 
 **Cost.** None.

@@ -152,6 +152,7 @@ class ZoneOutageTest {
             kill(cluster, 6);
             cluster.run(twoGracePeriodsNs);
             assertEquals(5, map(cluster).directory().length);
+            assertFalse(map(cluster).directoryGroup().isOn(idOf(cluster, 6)));
             for (ServerNode node : cluster.nodes()) assertTrue(node.health().ready(), node.health()::toString);
         }
     }

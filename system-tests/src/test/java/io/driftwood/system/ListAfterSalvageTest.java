@@ -85,7 +85,8 @@ class ListAfterSalvageTest {
             }
         }
         assertTrue(lost > 0);
-        patient(schema).update(tx -> LongStream.range(size, 2 * SIZE).forEach(number -> list.append(tx, new Scan(number))));
+        patient(schema)
+                .update(tx -> LongStream.range(size, 2 * SIZE).forEach(number -> list.append(tx, new Scan(number))));
         List<Scan> all = list.stream(scope).map(entry -> entry.value()).toList();
         assertEquals(LongStream.range(0, 2 * SIZE).mapToObj(Scan::new).toList(), all);
     }
