@@ -117,7 +117,6 @@ final class Engine implements Actor {
         typeNames = options.typeNames;
         mailbox = new Mailbox<>(wake, openCalls::add);
         waiters = new Waiters(loop, () -> isOnLoop() && !stopped, options.spins);
-        waiters.current = () -> { for (Engine e : all.members()) if (e.isOnLoop()) return e.waiters; return waiters; };
         program = new ProgramProtocol(
                 loop,
                 this::post,

@@ -25,7 +25,7 @@ final class CallTally {
     CallTally(PlanningStore store) {
         this.store = store;
         serverCpuS = store.serverCpuS();
-        requests = store.requests(); io.driftwood.client.internal.rpc.Driftwood_Counts.M.clear();
+        requests = store.requests();
     }
 
     void add(Ending ending, long tookNs) {
@@ -50,7 +50,7 @@ final class CallTally {
     ObjectNode figures() {
         double seconds = (System.nanoTime() - beganNs) / 1e9;
         long commits = count(Verdict.COMMITTED);
-        Histogram times = timesUs.copy(); io.driftwood.client.internal.rpc.Driftwood_Counts.dump(commits);
+        Histogram times = timesUs.copy();
         return JsonNodeFactory.instance
                 .objectNode()
                 .put("commits_per_s", Math.round(commits / seconds))

@@ -29,7 +29,7 @@ import site.ycsb.workloads.CoreWorkload;
 final class YcsbLoad {
     static final String DRIFTWOOD = "driftwood";
 
-    private static final Duration SETTLING = Duration.ofMillis(200); static int N = 1 << 20; static double cpu(boolean own) { return (own ? java.util.stream.Stream.of(ProcessHandle.current()) : ProcessHandle.current().descendants()).mapToDouble(io.driftwood.bench.load.ProcessTime::cpuS).sum(); }
+    private static final Duration SETTLING = Duration.ofSeconds(1);
 
     /** As in YCSB's own files, in which keys are chosen by Zipf's law. */
     enum Mix {
@@ -70,12 +70,7 @@ final class YcsbLoad {
         load.start(args[0], CoreSet.parse(args[1]), Path.of(args[2]), Integer.parseInt(args[4]));
         load.insert(Integer.parseInt(args[3]));
         load.measure(Mix.F, Integer.parseInt(args[5]));
-        load.measure(Mix.C, 4);
-        for (int round = 0; round < 4; round++) for (int n : new int[] {64, 512}) for (String m : (args[0].equals(DRIFTWOOD) ? System.getProperty("modes") : "0").split("_")) {
-            N = n; io.driftwood.client.internal.threads.Waiters.MODE = Integer.parseInt(m);
-            parent.println("n" + n + "m" + m + load.measure(Mix.C, 1));
-        }
-        if (true) System.exit(0);
+        for (Mix mix : Mix.values()) parent.println(load.measure(mix, Integer.parseInt(args[6])));
         if (args[0].equals(DRIFTWOOD))
             parent.println(CollectionScans.measure(
                     Driftwood.connect(DriftwoodBinding.options(load.properties)), Integer.parseInt(args[3])));
@@ -137,18 +132,16 @@ final class YcsbLoad {
             }
         });
         Thread.sleep(SETTLING);
-        double c0 = cpu(true), s0 = cpu(false);
         latenciesNs.reset();
         long startNs = System.nanoTime();
         Thread.sleep(Duration.ofSeconds(seconds));
         Histogram latencies = latenciesNs.getIntervalHistogram();
         double perS = latencies.getTotalCount() * 1e9 / (System.nanoTime() - startNs);
-        double c1 = cpu(true) - c0, s1 = cpu(false) - s0;
         running = false;
         for (Thread thread : threads) thread.join();
         return String.format(
                 Locale.ROOT,
-                "%s ops_per_s=%.0f p50_ms=%.3f p99_ms=%.3f failures=%d" + String.format(" client=%.2f servers=%.2f", c1, s1),
+                "%s ops_per_s=%.0f p50_ms=%.3f p99_ms=%.3f failures=%d",
                 mix,
                 perS,
                 latencies.getValueAtPercentile(50) / 1e6,
@@ -168,7 +161,7 @@ final class YcsbLoad {
     }
 
     private List<Thread> inThreads(Consumer<DB> work) {
-        return bindings.stream().limit(N)
+        return bindings.stream()
                 .map(binding -> Thread.ofPlatform().start(() -> work.accept(binding)))
                 .toList();
     }

@@ -65,7 +65,6 @@ final class RequestsInFlight {
      * @param loops how many of the program's share its work, each with about as much in flight
      */
     long lingerNs(int loops) {
-        if ((io.driftwood.client.internal.threads.Waiters.MODE & 4) != 0) return 0;
         long byCountNs = Math.max(0, (long) loops * count - MIN_TO_LINGER) * LINGER_PER_REQUEST_NS;
         long byTimeNs = (meanRoundTripNs + Math.max(0, meanRoundTripNs - QUEUEING_FROM_NS)) / LINGERS_IN_A_ROUND_TRIP;
         return Math.min(untilNoLocks > 0 ? MAX_LINGER_WITH_LOCKS_NS : MAX_LINGER_NS, Math.min(byCountNs, byTimeNs));

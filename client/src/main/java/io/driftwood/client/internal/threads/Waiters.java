@@ -17,8 +17,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Waiters {
     private static final int FAN_OUT = 2;
-    public static volatile int MODE;
-    public java.util.function.Supplier<Waiters> current = () -> this;
 
     /** The first of a long turn's answers need not wait for its end. */
     private static final int MAX_TREE = 15;
@@ -73,7 +71,6 @@ public final class Waiters {
         if (waiter.isVirtual && others >= MIN_SHARING_A_TIMER) waiter.sleepers = sleepers;
         try {
             if (others == 0 && spins) spinner.spinUntil(waiter::isReleasable);
-            if ((MODE & 2) != 0 && !waiter.isVirtual) for (int i = (MODE & 8) != 0 ? 16 : 3; i > 0 && !waiter.isReleasable(); i--) Thread.yield();
             return waiter.await();
         } finally {
             blocked.decrementAndGet();
@@ -91,8 +88,7 @@ public final class Waiters {
     }
 
     private void answered(Waiter<?> waiter) {
-        Waiters of = (MODE & 1) != 0 ? current.get() : this;
-        if (!of.isInTurn.getAsBoolean() || !of.addToTree(waiter)) waiter.wake();
+        if (!isInTurn.getAsBoolean() || !addToTree(waiter)) waiter.wake();
     }
 
     private synchronized boolean addToTree(Waiter<?> waiter) {
