@@ -7,8 +7,8 @@ import io.driftwood.storage.Storage;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How fast a node writes checkpoints: half as fast as it writes its log, or at a minimum rate. One is due when the log
- * has grown by three times the state, so they keep up under any load, and take no more of the loop and disk than that.
+ * How fast a node writes checkpoints: a little faster than it writes its log, or at a minimum rate. One is due when the log
+ * has grown by as much as the state, so they keep up under any load, and take no more of the loop and disk than that.
  * On a small disk they go faster: fast enough for every group to have had one before the log has used up its room.
  */
 final class CheckpointPace {
@@ -17,6 +17,8 @@ final class CheckpointPace {
 
     /** A checkpoint that has had to wait for the disk makes up for no more of the log than this. */
     private static final int MAX_UNPAID_BYTES = 512 << 10;
+
+    private static final double MAX_LOG_PER_BYTE = 0.8;
 
     private final Storage storage;
     private final Throttle minRate;
@@ -54,7 +56,7 @@ final class CheckpointPace {
 
     private double logPerByte() {
         DiskBudget budget = storage.budget();
-        return Math.clamp(budget.logRoomBytes() / (budget.stateBytes() + 1.0), 0, 2);
+        return Math.clamp(budget.logRoomBytes() / (budget.stateBytes() + 1.0), 0, MAX_LOG_PER_BYTE);
     }
 
     boolean claim(Checkpointer checkpointer) {

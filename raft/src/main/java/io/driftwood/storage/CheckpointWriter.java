@@ -47,7 +47,8 @@ public final class CheckpointWriter {
         this.index = index;
         this.term = term;
         this.metadata = metadata;
-        name = store.budget.isTight() ? store.files.takeNearest(lastBytes + store.pageBytes) : store.files.take(group);
+        long bytes = lastBytes + store.pageBytes;
+        name = store.budget.isTight() ? store.files.takeNearest(bytes) : store.files.takeOwnOrNearest(group, bytes);
         salt = store.loop.random().nextLong();
         page = store.takePage();
         format.putStamp(page);

@@ -85,14 +85,18 @@ final class FilePool {
                 && file.chars().skip(prefix.length()).allMatch(c -> c >= '0' && c <= '9');
     }
 
-    /** A file to write: best of all the owner's last, which is about the right size. */
-    String take(int owner) {
-        Spare spare = latestOf(owner);
-        if (spare == null) spare = latestOf(ANYONE);
-        return take(spare);
+    /** A file to write, where all are of one size. */
+    String take() {
+        return take(spares.peekLast());
     }
 
-    /** For when owners can't each keep a spare: the one nearest to a size, whoever had it, unless that is far too large. */
+    /** The owner's last is about the right size. Owners that write in turn pass one spare round, and don't keep one each. */
+    String takeOwnOrNearest(int owner, long bytes) {
+        Spare own = latestOf(owner);
+        return own == null ? takeNearest(bytes) : take(own);
+    }
+
+    /** The spare nearest to a size, whoever had it, unless that is far too large. */
     String takeNearest(long bytes) {
         return take(spares.stream()
                 .filter(spare -> disk.bytes(spare.file) <= 2 * bytes)

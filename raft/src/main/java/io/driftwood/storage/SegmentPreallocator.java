@@ -32,7 +32,7 @@ final class SegmentPreallocator {
         boolean isAhead = filledBytes > 2L * headBytes - segmentBytes / 2 && headBytes >= segmentBytes / 4;
         if (file != null && isAhead && !isLast) return;
         if (zeros == null) zeros = disk.allocate(pageBytes);
-        String name = file == null ? files.take(FilePool.ANYONE) : file;
+        String name = file == null ? files.take() : file;
         file = name;
         writing = true;
         disk.write(Disk.IoQueue.BULK, name, filledBytes, zeros, isLast, failure -> written(name, isLast, failure));
