@@ -18,7 +18,10 @@ final class CheckpointPace {
     /** A checkpoint that has had to wait for the disk makes up for no more of the log than this. */
     private static final int MAX_UNPAID_BYTES = 512 << 10;
 
-    private static final double MAX_LOG_PER_BYTE = 0.8;
+    private static final double MAX_LOG_PER_BYTE = 0.75;
+
+    /** Calls wait for what the loop copies. A node leads a third of its groups, so one round still takes a byte for a byte. */
+    private static final double MAX_LOG_PER_BYTE_ON_LOOP = 1.5;
 
     private final Storage storage;
     private final Throttle minRate;
@@ -36,10 +39,10 @@ final class CheckpointPace {
     }
 
     /** The busier a node, the fewer its turns. So with one chunk in each, checkpoints would fall behind, and the log would grow for ever. */
-    int chunksDue(int chunkBytes) {
+    int chunksDue(int chunkBytes, boolean isOnLoop) {
         long unpaidBytes = Math.min(MAX_UNPAID_BYTES, storage.writtenBytes() - paidBytes);
         if (unpaidBytes <= 0) return isDueAnyway() ? 1 : 0;
-        return Math.clamp((long) (unpaidBytes / (logPerByte() * chunkBytes + 1)), 1, MAX_SLICE_CHUNKS);
+        return Math.clamp((long) (unpaidBytes / (logPerByte(isOnLoop) * chunkBytes + 1)), 1, MAX_SLICE_CHUNKS);
     }
 
     /** Whether a chunk is due though the log has not grown. */
@@ -48,15 +51,16 @@ final class CheckpointPace {
     }
 
     /** @param storedBytes what those bytes took on the disk, where the log's are counted too */
-    void spend(int bytes, int storedBytes) {
+    void spend(int bytes, int storedBytes, boolean isOnLoop) {
         paidBytes = Math.clamp(paidBytes, storage.writtenBytes() - MAX_UNPAID_BYTES, storage.writtenBytes())
-                + (long) (logPerByte() * storedBytes);
+                + (long) (logPerByte(isOnLoop) * storedBytes);
         minRate.spend(bytes);
     }
 
-    private double logPerByte() {
+    private double logPerByte(boolean isOnLoop) {
         DiskBudget budget = storage.budget();
-        return Math.clamp(budget.logRoomBytes() / (budget.stateBytes() + 1.0), 0, MAX_LOG_PER_BYTE);
+        double most = isOnLoop ? MAX_LOG_PER_BYTE_ON_LOOP : MAX_LOG_PER_BYTE;
+        return Math.clamp(budget.logRoomBytes() / (budget.stateBytes() + 1.0), 0, most);
     }
 
     boolean claim(Checkpointer checkpointer) {
