@@ -18,10 +18,7 @@ final class CheckpointPace {
     /** A checkpoint that has had to wait for the disk makes up for no more of the log than this. */
     private static final int MAX_UNPAID_BYTES = 512 << 10;
 
-    private static final double MAX_LOG_PER_BYTE = 0.75;
-
-    /** Calls wait for what the loop copies. A node leads a third of its groups, so one round still takes a byte for a byte. */
-    private static final double MAX_LOG_PER_BYTE_ON_LOOP = 1.5;
+    private static final double MAX_LOG_PER_BYTE = 0.8;
 
     private final Storage storage;
     private final Throttle minRate;
@@ -39,10 +36,10 @@ final class CheckpointPace {
     }
 
     /** The busier a node, the fewer its turns. So with one chunk in each, checkpoints would fall behind, and the log would grow for ever. */
-    int chunksDue(int chunkBytes, boolean isOnLoop) {
+    int chunksDue(int chunkBytes) {
         long unpaidBytes = Math.min(MAX_UNPAID_BYTES, storage.writtenBytes() - paidBytes);
         if (unpaidBytes <= 0) return isDueAnyway() ? 1 : 0;
-        return Math.clamp((long) (unpaidBytes / (logPerByte(isOnLoop) * chunkBytes + 1)), 1, MAX_SLICE_CHUNKS);
+        return Math.clamp((long) (unpaidBytes / (logPerByte() * chunkBytes + 1)), 1, MAX_SLICE_CHUNKS);
     }
 
     /** Whether a chunk is due though the log has not grown. */
@@ -51,16 +48,15 @@ final class CheckpointPace {
     }
 
     /** @param storedBytes what those bytes took on the disk, where the log's are counted too */
-    void spend(int bytes, int storedBytes, boolean isOnLoop) {
+    void spend(int bytes, int storedBytes) {
         paidBytes = Math.clamp(paidBytes, storage.writtenBytes() - MAX_UNPAID_BYTES, storage.writtenBytes())
-                + (long) (logPerByte(isOnLoop) * storedBytes);
+                + (long) (logPerByte() * storedBytes);
         minRate.spend(bytes);
     }
 
-    private double logPerByte(boolean isOnLoop) {
+    private double logPerByte() {
         DiskBudget budget = storage.budget();
-        double most = isOnLoop ? MAX_LOG_PER_BYTE_ON_LOOP : MAX_LOG_PER_BYTE;
-        return Math.clamp(budget.logRoomBytes() / (budget.stateBytes() + 1.0), 0, most);
+        return Math.clamp(budget.logRoomBytes() / (budget.stateBytes() + 1.0), 0, MAX_LOG_PER_BYTE);
     }
 
     boolean claim(Checkpointer checkpointer) {
