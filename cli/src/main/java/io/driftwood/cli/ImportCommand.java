@@ -33,6 +33,12 @@ final class ImportCommand implements Runnable {
     @Option(names = "--check", description = "Only checks the lines, and stores nothing.")
     private boolean onlyChecks;
 
+    @Option(names = "--in-place", description = "Changes a key's mutable value itself, for all that point to it.")
+    private boolean isInPlace;
+
+    @Option(names = "--replace", description = "Gives the key a new object, which is faster. Others keep the old one.")
+    private boolean replaces;
+
     @Option(names = "--widened", description = "Programs have widened numbers, so take those that need it.")
     private boolean isWidened;
 
@@ -41,18 +47,30 @@ final class ImportCommand implements Runnable {
 
     @Override
     public void run() {
+        if (isInPlace && replaces) throw new CommandException("give --in-place or --replace, not both");
         boolean isPiped = file.toString().equals("-");
         String source = isPiped ? "the input" : file.toString();
         try (InputStream in = isPiped ? System.in : new FileInputStream(file.toFile());
                 JsonParser parser = Json.FACTORY.createParser(in);
                 Driftwood heap = cluster.visit();
                 MapLines target = MapLines.open(heap, mapIn(heap))) {
-            System.out.println(new MapImport(target, new EntryInput(parser, source), isWidened, onlyChecks).run());
+            System.out.println(new MapImport(target, new EntryInput(parser, source), isWidened, modeFor(target)).run());
         } catch (FileNotFoundException e) {
             throw new CommandException("can't read " + e.getMessage());
         } catch (IOException e) {
             throw new CommandException("can't read " + source + ": " + e.getMessage());
         }
+    }
+
+    /** Only the user knows whether other objects point to a mutable value, and would be left with a stale one. */
+    private MapImport.Mode modeFor(MapLines target) {
+        if (onlyChecks) return MapImport.Mode.CHECK;
+        if (!target.mayHaveMutableValues()) return MapImport.Mode.REPLACE;
+        if (isInPlace) return MapImport.Mode.IN_PLACE;
+        if (replaces || target.isEmpty()) return MapImport.Mode.REPLACE;
+        throw new CommandException("the values of '" + name + "' are mutable, and other objects may point to them."
+                + " Give --in-place to change those values, or --replace to give the keys new ones, and leave"
+                + " whatever points to the old ones with those.\nNothing was stored.");
     }
 
     private String mapIn(Driftwood heap) {

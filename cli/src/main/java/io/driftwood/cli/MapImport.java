@@ -10,6 +10,8 @@ import io.driftwood.client.DriftwoodException;
 import io.driftwood.client.Ref;
 import io.driftwood.client.collections.PlainMap;
 import io.driftwood.client.typed.Classless;
+import io.driftwood.client.typed.Handle;
+import io.driftwood.client.typed.HeapTypes.Declared;
 import io.driftwood.client.typed.PlainRecord;
 import io.driftwood.client.typed.TypedScope;
 import java.util.Arrays;
@@ -33,7 +35,7 @@ final class MapImport {
     private final PlainMap map;
     private final EntryInput input;
     private final boolean isWidened;
-    private final boolean onlyChecks;
+    private final Mode mode;
     private final ProgressLines progress = new ProgressLines();
     private final LongHashSet keysInLoad = new LongHashSet();
 
@@ -55,12 +57,20 @@ final class MapImport {
     private record Change(
             Object key, long keyHash, @Nullable PlainRecord value, String place) {}
 
-    MapImport(MapLines target, EntryInput input, boolean isWidened, boolean onlyChecks) {
+    enum Mode {
+        CHECK,
+        /** Each value is a new object, as after a put. */
+        REPLACE,
+        /** A key's mutable value stays the same object. Each line is then a transaction, and not part of a load. */
+        IN_PLACE
+    }
+
+    MapImport(MapLines target, EntryInput input, boolean isWidened, Mode mode) {
         this.target = target;
         this.map = target.map();
         this.input = input;
         this.isWidened = isWidened;
-        this.onlyChecks = onlyChecks;
+        this.mode = mode;
         scope = target.schema().scope();
     }
 
@@ -68,7 +78,7 @@ final class MapImport {
     String run() {
         try {
             for (Change change = next(); change != null; change = next()) {
-                if (!onlyChecks) step(change);
+                if (mode != Mode.CHECK) step(change);
                 if (waiting != null) continue;
                 scope.close();
                 scope = target.schema().scope();
@@ -86,9 +96,9 @@ final class MapImport {
     }
 
     private String summary() {
-        String all = onlyChecks ? "Checked " + entries(read) + ", and stored nothing." : done() + ".";
+        String all = mode == Mode.CHECK ? "Checked " + entries(read) + ", and stored nothing." : done() + ".";
         if (partial == 0) return all;
-        return all + " In " + Units.count(partial) + " of them components are left out. Those keep their values,"
+        return all + " In " + entries(partial) + ", components are left out. Those keep their values,"
                 + " or for a new key are null, zero or empty.";
     }
 
@@ -103,8 +113,9 @@ final class MapImport {
     private void step(Change first) {
         savedOfLoad = 0;
         try {
-            if (first.value != null) load(first);
-            else if (map.entries.remove(scope, first.key) != null) removed++;
+            if (first.value == null) removed += map.entries.remove(scope, first.key) == null ? 0 : 1;
+            else if (mode == Mode.IN_PLACE) setInPlace(first.key, first.value);
+            else load(first);
         } catch (DriftwoodException e) {
             String doubt = e.mayHaveTakenEffect()
                     ? " So were at least " + Units.count(savedOfLoad) + " from there to " + input.place()
@@ -113,6 +124,22 @@ final class MapImport {
             throw new CommandException("the import stopped: " + e.getMessage() + "\n" + done()
                     + ": all that come before " + first.place + "." + doubt + " It is safe to import the file again.");
         }
+    }
+
+    private void setInPlace(Object key, PlainRecord value) {
+        scope.update(tx -> {
+            Handle<Classless> held = map.entries.handle(tx, key);
+            // An object's type never changes, so a peek will do, and the import conflicts only on what it reads to
+            // merge.
+            Declared old =
+                    held == null ? null : target.types().of(tx.peek().raw().read(held.ref()));
+            if (held == null || old == null || old.isImmutable()) map.entries.put(tx, key, value);
+            else if (old.number() == value.type().number()) value.setIn(tx.raw(), held.ref());
+            else
+                throw new BadArgumentException("the key's value is a " + old.name() + ", which can't become a "
+                        + value.type().name() + " in place. Remove the key in a line before");
+        });
+        stored++;
     }
 
     private void load(Change first) {

@@ -12,6 +12,7 @@ import io.driftwood.client.View;
 import io.driftwood.client.collections.HeapEntry;
 import io.driftwood.client.collections.PlainMap;
 import io.driftwood.client.typed.Classless;
+import io.driftwood.client.typed.HeapTypes;
 import io.driftwood.client.typed.Schema;
 import java.io.IOException;
 import java.util.function.Consumer;
@@ -39,6 +40,19 @@ record MapLines(Schema schema, KnownTypes types, PlainMap map) implements AutoCl
 
     static View viewOf(Classless value) {
         return ((Classless.Found) value).view();
+    }
+
+    boolean mayHaveMutableValues() {
+        HeapTypes known = types.current();
+        return known.recordsFor(map.valueType).stream()
+                .map(known::named)
+                .anyMatch(record -> record != null && !record.isImmutable());
+    }
+
+    boolean isEmpty() {
+        try (var scope = schema.scope()) {
+            return map.entries.keys(scope).findAny().isEmpty();
+        }
     }
 
     JsonLine lineOf(HeapEntry<Object, Classless> entry) {

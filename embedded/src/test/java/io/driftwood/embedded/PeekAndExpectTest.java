@@ -240,6 +240,16 @@ class PeekAndExpectTest {
     }
 
     @Test
+    void aMismatchNamesItsMapAndKey() {
+        try (var fares = HeapMap.open(schema, "fares", String.class, Fare.class)) {
+            fares.put(scope, "a", new Fare("Oslo"));
+            assertEquals(
+                    "in the map 'fares', key a of " + fares.ref() + " was not as the transaction expected",
+                    assertMismatch(tx -> fares.expect(tx, "a", null)).getMessage());
+        }
+    }
+
+    @Test
     void aPeekedValueNeverSuppliesAnIndexsOldKeys() {
         try (var fares = HeapMap.create(schema, String.class, Fare.class, Fare.BY_PORT)) {
             fares.put(scope, "a", new Fare("Oslo"));

@@ -204,7 +204,7 @@ class DataCommandsTest extends SmallCluster {
                     "{'key':'b1','value':{'customer':'Cole','slots':4}}",
                     "{'key':'a2','value':{'slots':3}}",
                     "{'key':'old','gone':true}");
-            driftwood().succeeds("import --map orders in", "Stored 4 entries, and removed 1 key", "In 3 of them");
+            driftwood().succeeds("import --map orders in", "Stored 4 entries, and removed 1 key", "In 3 entries");
             assertEquals(new Order("Birk", 3, List.of()), orders.get(scope, "a2"));
             assertEquals(1, orders.find(scope, Order.BY_PORT, "Hull").count());
         }
@@ -252,10 +252,62 @@ class DataCommandsTest extends SmallCluster {
             save(line.replace("Hull", "Kiel"), line.replace("\"c\"", "\"d\""));
             driftwood()
                     .fails(
-                            "import --map calls in",
+                            "import --replace --map calls in",
                             "value.vessel: " + larch.ref().objectId() + " is no handle");
             assertEquals(new Call("Kiel", larch, List.of(larch)), calls.get(scope, "c"));
             assertNull(calls.get(scope, "d"));
+        }
+    }
+
+    record Voyage(long price, long booked, Leg leg, List<Handle<Vessel>> tugs) {}
+
+    @Test
+    void anImportIsToldWhetherToChangeMutableValuesOrToReplaceThem() throws IOException {
+        Schema schema = Schema.declare(heap, Voyage.class);
+        try (var voyages = HeapMap.open(schema, "voyages", String.class, Voyage.class);
+                var scope = schema.scope()) {
+            var tugs = List.of(scope.allocate(Vessel.class, new Vessel("Larch")));
+            var before = new Voyage(100, 7, new Leg("Hull", "Kiel", 5), tugs);
+            Handle<Voyage> shared = scope.allocate(Voyage.class, before);
+            voyages.put(scope, "v", shared);
+            export("voyages");
+            driftwood().fails("import --map voyages in", "--in-place", "--replace", "Nothing was stored");
+            driftwood().succeeds("import --in-place --map voyages in");
+            assertEquals(before, scope.get(shared));
+
+            save("{'key':'v','value':{'price':90,'leg':{'to':'Oslo'}}}", "{'key':'w','value':{'price':1}}");
+            driftwood().succeeds("import --in-place --map voyages in", "Stored 2 entries");
+            assertEquals(new Voyage(90, 7, new Leg("Hull", "Oslo", 5), tugs), scope.get(shared));
+            assertEquals(shared, voyages.handle(scope, "v"));
+            assertEquals(1, requireNonNull(voyages.get(scope, "w")).price());
+
+            save("{'key':'v','value':{'price':80}}");
+            driftwood().succeeds("import --replace --map voyages in");
+            assertEquals(80, requireNonNull(voyages.get(scope, "v")).price());
+            assertEquals(90, scope.get(shared).price());
+        }
+    }
+
+    record Seal(Instant at, LocalDateTime local) {}
+
+    @Test
+    void aTimeMayBeSpeltAsSqlAndPythonDo() throws IOException {
+        Schema schema = Schema.declare(heap, Seal.class);
+        try (var seals = HeapMap.open(schema, "seals", String.class, Seal.class)) {
+            List<String> times = List.of(
+                    "2027-01-09 08:30:00Z",
+                    "2027-01-09 08:30:00+00:00",
+                    "2027-01-09 09:30:00+01",
+                    "2027-01-09T03:00:00.000-0530");
+            save(times.stream()
+                    .map(at -> "{'key':'%s','value':{'at':'%s','local':'2027-01-09 08:30'}}".formatted(at, at))
+                    .toArray(String[]::new));
+            driftwood().succeeds("import --map seals in", "Stored 4 entries");
+            assertEquals(
+                    Set.of(new Seal(Instant.parse("2027-01-09T08:30:00Z"), LocalDateTime.parse("2027-01-09T08:30"))),
+                    Set.copyOf(contents(schema, seals).values()));
+            save("{'key':'k','value':{'at':'2027-01-09 08:30:00'}}");
+            driftwood().fails("import --check --map seals in", "a time with its offset");
         }
     }
 

@@ -13,11 +13,16 @@ import java.time.LocalTime;
 import java.time.ZoneId;
 import java.time.ZonedDateTime;
 import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Reads the types that hold no others. A number or a boolean may be in quotes, as it must be to be a member's name. */
 public final class SimpleValues {
     private static final String WIDENED = ". The heap remembers only a component's first width, so if your programs"
             + " have widened it, say so with the option `widened`";
+
+    private static final Pattern LOOSE_TIME =
+            Pattern.compile("(\\d{4}-\\d\\d-\\d\\d)[T ](.+?)(?:([+-]\\d\\d)(\\d\\d))?");
 
     private SimpleValues() {}
 
@@ -45,7 +50,8 @@ public final class SimpleValues {
         }
     }
 
-    private static Object parsed(String type, String text) {
+    private static Object parsed(String type, String given) {
+        String text = inStrictForm(given);
         return switch (type) {
             // UUID.fromString alone would drop the digits of a group that is too long.
             case "UUID" -> UUID.fromString(matching(text, "\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}"));
@@ -62,6 +68,13 @@ public final class SimpleValues {
             case "ZoneId" -> ZoneId.of(text);
             default -> throw new IllegalArgumentException(type);
         };
+    }
+
+    /** SQL and Python write a space for the T, and strftime an offset with no colon. java.time takes neither. */
+    private static String inStrictForm(String text) {
+        Matcher time = LOOSE_TIME.matcher(text);
+        if (!time.matches()) return text;
+        return time.group(1) + "T" + time.group(2) + (time.group(3) == null ? "" : time.group(3) + ":" + time.group(4));
     }
 
     private static String describe(String type) {

@@ -53,13 +53,17 @@ record ClusterDirectory(Path path) {
 
     void checkUsable(List<String> seeds, int size) {
         if (nodes().stream().anyMatch(LocalNode::isRunning))
-            throw new CommandException("a cluster is already running in " + path);
-        String remedy = ", or remove it with `driftwood cluster down --wipe`";
-        if (highestNumber() > size
-                || (Files.exists(seedsFile())
-                        && !ClusterOptions.readSeeds(path).addresses().equals(seeds)))
-            throw new CommandException(
-                    path + " has the data of a cluster with other ports or more nodes. Start it as it was" + remedy);
+            throw new CommandException("a cluster is already running in " + path
+                    + ". To give it more nodes, stop it first with `driftwood cluster down`");
+        String remedy = ", or remove it with `driftwood cluster down --wipe --dir " + path + "`";
+        if (highestNumber() > size)
+            throw new CommandException(path + " has the data of a cluster of " + highestNumber()
+                    + " nodes. Start it without --nodes" + remedy);
+        List<String> before =
+                Files.exists(seedsFile()) ? ClusterOptions.readSeeds(path).addresses() : seeds;
+        if (!before.equals(seeds))
+            throw new CommandException(path + " has the data of a cluster whose seeds are " + String.join(",", before)
+                    + ", and only `restore --port` can give it others. Start it without --port" + remedy);
         if (Files.exists(path.resolve(ClusterOptions.NAME_FILE)) && !isBeingFounded() && !hasData())
             throw new CommandException(
                     path + " had a cluster, and no node has any data now. Put the data back" + remedy);

@@ -1,8 +1,10 @@
 package io.driftwood.admin.local;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.driftwood.admin.CommandException;
 import io.driftwood.testing.Syncs;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -19,5 +21,14 @@ class ClusterDirectoryTest {
             assertTrue(synced.contains(top.resolve(name)), name + " is not among " + synced);
         assertEquals(home.path(), synced.getLast());
         assertEquals(List.of(home.path()), Syncs.during(home::founded));
+    }
+
+    @Test
+    void aStartOnOtherPortsIsToldTheRightOnesAndWhichDirectoryToWipe(@TempDir Path top) throws IOException {
+        var home = new ClusterDirectory(top);
+        home.prepare(List.of("127.0.0.1:7400"));
+        String message = assertThrows(CommandException.class, () -> home.checkUsable(List.of("127.0.0.1:7500"), 1))
+                .toString();
+        assertTrue(message.contains("seeds are 127.0.0.1:7400") && message.contains("--wipe --dir " + top), message);
     }
 }

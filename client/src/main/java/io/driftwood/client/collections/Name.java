@@ -24,6 +24,10 @@ import org.jspecify.annotations.Nullable;
 record Name(@Nullable NamedRoot root) {
     static final Name NONE = new Name(null);
 
+    String wordsFor(Object key) {
+        return (root == null ? "" : "in the map '" + root.name() + "', ") + "key " + key;
+    }
+
     /** The call must write in the context that it is given. */
     <T extends @Nullable Object> T write(Context context, Function<Context, T> call) {
         NamedRoot toCheck = toCheckIn(context);

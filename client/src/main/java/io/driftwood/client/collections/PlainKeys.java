@@ -83,7 +83,8 @@ record PlainKeys(HeapType type, KeyCodec<Object> codec) {
         Range<Object> range = Range.all();
         if (given.prefix() != null) {
             if (!type.equals(HeapType.of(Form.SIMPLE, "String")))
-                throw new BadArgumentException("only strings have prefixes, and these keys are " + codec.declaration());
+                throw new BadArgumentException("only strings have prefixes, and these keys are " + codec.declaration()
+                        + ". For the records that begin with a part, give it as both bounds, at least and at most");
             byte[] start = KeyCodec.prefix(given.prefix());
             range = range.from(new Range.Bound(start, false)).upTo(new Range.Bound(start, true));
         }

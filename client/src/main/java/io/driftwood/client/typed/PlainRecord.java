@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.driftwood.client.Draft;
 import io.driftwood.client.ReadPath;
 import io.driftwood.client.Ref;
+import io.driftwood.client.Transaction;
 import io.driftwood.client.View;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -64,6 +65,15 @@ public final class PlainRecord implements Classless {
         Draft made = alone;
         if (made == null) alone = made = draft(null, List.of());
         return made;
+    }
+
+    /** Sets the components that it gives, in a mutable object of its type. */
+    public void setIn(Transaction tx, Ref object) {
+        for (int at = 0; at < values.size(); at++)
+            if (values.get(at) != LEFT_OUT)
+                new PlainField(types, type, at)
+                        .setting(tx, object, values.get(at))
+                        .run();
     }
 
     /** As an object that takes another's place. */
