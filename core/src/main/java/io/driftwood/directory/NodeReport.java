@@ -39,7 +39,7 @@ public record NodeReport(
      * How long things have taken since its last heartbeat, for comparing it with its peers.
      *
      * @param timerNs how late its timers have fired, on average
-     * @param roundTripNs how long the coordinator took to answer
+     * @param roundTripNs how long the coordinator took to answer, or its neighbours if they were quicker
      */
     public record Delays(long timerNs, long roundTripNs) {
         public static final Delays NONE = new Delays(0, 0);

@@ -24,6 +24,9 @@ final class HeartbeatSender {
     private int ticks;
 
     private long lateNs;
+    /** The sum over those ticks of the round trip that counts as this node's own. */
+    private long ownRoundTripsNs;
+
     private long roundTripNs;
     /** When the first heartbeat that is still unanswered was sent. */
     private long unansweredSinceNs;
@@ -40,6 +43,10 @@ final class HeartbeatSender {
 
     void ticked(long nowNs) {
         lateNs += Math.max(0, nowNs - tickedNs - settings.tickNs());
+        // In a large cluster a heartbeat mostly waits in lines and at a relay, which would hide a slow machine's own
+        // delay.
+        long linkNs = self.router.linkRoundTripNs();
+        ownRoundTripsNs += linkNs > 0 ? Math.min(linkNs, roundTripNs) : roundTripNs;
         ticks++;
         tickedNs = nowNs;
     }
@@ -68,8 +75,9 @@ final class HeartbeatSender {
         sentFingerprint = fingerprint;
         sentAtNs = self.loop.nanoTime();
         if (awaited == 0) unansweredSinceNs = sentAtNs;
-        delays = new Delays(lateNs / Math.max(1, ticks), roundTripNs);
+        delays = new Delays(lateNs / Math.max(1, ticks), ticks == 0 ? delays.roundTripNs() : ownRoundTripsNs / ticks);
         lateNs = 0;
+        ownRoundTripsNs = 0;
         ticks = 0;
         dueNs = sentAtNs + Math.max(settings.heartbeatNs(), settings.intervalNs(nodes()) / 4);
     }

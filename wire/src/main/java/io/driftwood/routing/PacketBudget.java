@@ -67,7 +67,11 @@ final class PacketBudget {
     }
 
     boolean isInForce(long nowNs) {
-        return !isLifted && (!hasManyLinks || congestion.isHeld(nowNs)) && nowNs - measuredNs < STALE_NS;
+        return !isLifted && (!hasManyLinks || congestion.isHeld(nowNs)) && isFresh(nowNs);
+    }
+
+    boolean isFresh(long nowNs) {
+        return nowNs - measuredNs < STALE_NS;
     }
 
     long roundTripNs() {

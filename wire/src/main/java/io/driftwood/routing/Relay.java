@@ -75,7 +75,7 @@ final class Relay {
         if (route != null)
             senders.computeIfAbsent(route.direct, to -> new LinkedHashSet<>()).add(sender);
         boolean hasGone = route != null && send(route.direct, onward);
-        boolean isLost = route == null || routes.isLost(route.direct);
+        boolean isLost = route == null || routes.hasGivenUpOn(route.direct);
         if (hasGone && !isLost) return;
         var news = new UnreachableMessage(envelopes.self(), node);
         if (isLost) {
@@ -95,7 +95,7 @@ final class Relay {
 
     /** N5: senders are told before they next send, so that a write to a dead node is still refused. */
     void lost(Neighbor destination) {
-        Set<Neighbor> untold = routes.isLost(destination) ? senders.remove(destination) : null;
+        Set<Neighbor> untold = routes.hasGivenUpOn(destination) ? senders.remove(destination) : null;
         if (untold == null) return;
         var news = new UnreachableMessage(envelopes.self(), destination.node);
         for (Neighbor sender : untold) if (sender != destination) envelopes.send(sender, news);

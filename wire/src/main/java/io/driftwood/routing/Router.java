@@ -73,6 +73,11 @@ public abstract class Router implements Network {
         return neighbors.meter;
     }
 
+    /** The median of the latest round trips on its far links, with no relay and no wait in line, or 0 if it has timed none lately. */
+    public final long linkRoundTripNs() {
+        return neighbors.budget.isFresh(loop.nanoTime()) ? neighbors.budget.roundTripNs() : 0;
+    }
+
     public final void update(ClusterMap map) {
         routes.update(map.nodes());
     }

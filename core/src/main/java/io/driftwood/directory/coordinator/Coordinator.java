@@ -144,7 +144,7 @@ public final class Coordinator {
 
     private void compareNodes() {
         nextComparisonNs = clock.getAsLong() + host.settings().heartbeatNs();
-        Map<Integer, Slowness> changes = slowNodes.review(state.map(), liveness::isHeard);
+        Map<Integer, Slowness> changes = slowNodes.review(state.map(), host.settings(), liveness::isHeard);
         if (changes.isEmpty()) return;
         changes.forEach((node, slowness) -> {
             if (slowness == Slowness.NONE) LOG.info("Node {} keeps up with its peers again", node);

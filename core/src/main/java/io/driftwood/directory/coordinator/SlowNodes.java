@@ -1,5 +1,6 @@
 package io.driftwood.directory.coordinator;
 
+import io.driftwood.directory.DirectorySettings;
 import io.driftwood.directory.NodeReport;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.NodeEntry;
@@ -17,11 +18,12 @@ import org.jspecify.annotations.Nullable;
  * Finds the nodes that are much slower than their peers, though never silent for long enough to lose an election.
  *
  * <ol>
- *   <li>Each heartbeat says how late the node's timers fired, how long its syncs took, and how long the coordinator took to answer.
+ *   <li>Each heartbeat says how late the node's timers fired, how long its syncs took, and how long others took to answer it.
  *   <li>A node is an outlier while one of those is long, and several times the median of all nodes. So when most are slow, none is.
  *   <li>It is marked slow once it has been an outlier for {@link #MARK_HEARTBEATS} more than it has not. One pause is not enough.
  *   <li>The mark goes in the same way, but more slowly, and twice as slowly each time. A node that is only slow while it leads would
- *       otherwise be given the lead and lose it for ever.
+ *       otherwise be given the lead and lose it for ever. It also goes more slowly in a large cluster, where one slow leader holds up
+ *       every program and every cycle.
  * </ol>
  */
 final class SlowNodes {
@@ -69,7 +71,7 @@ final class SlowNodes {
     }
 
     /** Call it once in each heartbeat. Returns the nodes whose marks are to change. */
-    Map<Integer, Slowness> review(ClusterMap map, IntPredicate isHeard) {
+    Map<Integer, Slowness> review(ClusterMap map, DirectorySettings settings, IntPredicate isHeard) {
         nodes.keySet().removeIf(id -> map.node(id) == null);
         List<NodeEntry> heard = map.nodes().stream()
                 .filter(node -> isHeard.test(node.id()) && nodes.containsKey(node.id()))
@@ -84,18 +86,20 @@ final class SlowNodes {
                 if (history(node).delayNs(cause) >= Math.max(MIN_SLOW_NS, MIN_TIMES_MEDIAN * sorted[sorted.length / 2]))
                     outliers.putIfAbsent(node.id(), cause);
         }
+        long unmarkHeartbeats =
+                UNMARK_HEARTBEATS * settings.intervalNs(map.nodes().size()) / settings.heartbeatNs();
         Map<Integer, Slowness> changes = new HashMap<>();
         for (NodeEntry node : heard) {
             Slowness found = outliers.getOrDefault(node.id(), Slowness.NONE);
-            if (hasLasted(history(node), node.isSlow(), found != Slowness.NONE)) changes.put(node.id(), found);
+            if (hasLasted(history(node), node.isSlow(), found != Slowness.NONE, unmarkHeartbeats))
+                changes.put(node.id(), found);
         }
         return changes;
     }
 
-    private boolean hasLasted(History node, boolean isMarked, boolean isOutlier) {
+    private boolean hasLasted(History node, boolean isMarked, boolean isOutlier, long unmarkHeartbeats) {
         node.contrary = Math.max(0, node.contrary + (isMarked == isOutlier ? -1 : 1));
-        long heartbeats =
-                isMarked ? (long) UNMARK_HEARTBEATS << Math.clamp(node.marks - 1, 0, MAX_DOUBLINGS) : MARK_HEARTBEATS;
+        long heartbeats = isMarked ? unmarkHeartbeats << Math.clamp(node.marks - 1, 0, MAX_DOUBLINGS) : MARK_HEARTBEATS;
         if (node.contrary < heartbeats) return false;
         node.contrary = 0;
         if (!isMarked) node.marks++;

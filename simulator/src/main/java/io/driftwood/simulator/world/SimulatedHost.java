@@ -25,6 +25,7 @@ public final class SimulatedHost {
     long delayNs;
 
     private long tunnelFreeNs;
+    private double tunnelCostFactor = 1;
 
     /** 0 if its link has no limit. */
     private long bytesPerSecond;
@@ -51,8 +52,23 @@ public final class SimulatedHost {
 
     /** When a packet that reaches the host's tunnel at this time is through it. */
     long passTunnel(long atNs, long takesNs) {
-        tunnelFreeNs = Math.max(tunnelFreeNs, atNs) + takesNs;
+        tunnelFreeNs = Math.max(tunnelFreeNs, atNs) + (long) (takesNs * tunnelCostFactor);
         return tunnelFreeNs;
+    }
+
+    /** From now on each packet takes its tunnel so many times as long, as when the machine is short of processor time. */
+    public void slowTunnel(double times) {
+        tunnelCostFactor = times;
+    }
+
+    /** Its tunnel passes nothing between these times, and drops nothing. */
+    public void stallTunnel(long nowNs, long ns) {
+        tunnelFreeNs = Math.max(tunnelFreeNs, nowNs) + ns;
+    }
+
+    /** How long a packet would wait for its tunnel. */
+    public long tunnelWaitNs(long nowNs) {
+        return Math.max(0, tunnelFreeNs - nowNs);
     }
 
     /**

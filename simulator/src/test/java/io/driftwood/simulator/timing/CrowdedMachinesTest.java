@@ -33,6 +33,22 @@ class CrowdedMachinesTest {
         }
     }
 
+    /** As in a large cluster, where every heartbeat waits at a relay. */
+    @Test
+    void aSlowMachineLosesItsLeadThoughEveryHeartbeatTakesLong() {
+        try (var timed = new TimedCluster(8, 1, 64, CostModel.TUNNEL, 1)) {
+            timed.offer(500);
+            Machine coordinator = requireNonNull(timed.cluster.leaderOf(Refs.DIRECTORY));
+            int shard = timed.cluster.openShards()[7];
+            Machine slow = requireNonNull(timed.cluster.leaderOf(shard));
+            assertNotSame(coordinator, slow);
+            coordinator.host().delayPackets(20 * MS);
+            slow.host().delayPackets(15 * MS);
+            timed.run(15 * SECOND);
+            assertNotSame(slow, requireNonNull(timed.cluster.leaderOf(shard)));
+        }
+    }
+
     /** G10. */
     @Test
     void aShardIsHandedBackAfterItsMarkAndNotDuringIt() {

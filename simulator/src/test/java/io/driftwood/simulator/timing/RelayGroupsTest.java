@@ -15,6 +15,7 @@ import io.driftwood.routing.Router;
 import io.driftwood.routing.RoutingMeter;
 import io.driftwood.simulator.world.CostModel;
 import io.driftwood.simulator.world.SeededRandom;
+import io.driftwood.simulator.world.SimulatedHost;
 import io.driftwood.simulator.world.SimulatedNetwork;
 import io.driftwood.simulator.world.SimulatedProcess;
 import io.driftwood.simulator.world.World;
@@ -24,7 +25,10 @@ import io.driftwood.wire.ClusterMap.NodeEntry;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -85,6 +89,45 @@ class RelayGroupsTest {
         assertNull(world.violation());
         assertTrue(fewestRelayed >= 0.85 * NODES, fewestRelayed + " were relayed");
         assertTrue(meter.routeChanges() - changes < 2 * NODES, meter.routeChanges() - changes + " changes");
+    }
+
+    /** N10. Hundreds of processes do what this one does, and the node may be silent only because it has too many packets. */
+    @Test
+    void aSilentNodeIsLeftToItsRelay() {
+        world.allowEvents(Long.MAX_VALUE);
+        List<SimulatedProcess> processes = nodes.stream().map(this::startNode).toList();
+        startProgram(15_000);
+        world.runFor(2 * SECOND);
+        SimulatedHost silent = net.host(nodes.getLast().address());
+        Set<SimulatedHost> senders = new HashSet<>();
+        processes.getLast().pause();
+        net.tapPackets(frames -> {
+            if (frames.getFirst().to() == silent) senders.add(frames.getFirst().from());
+        });
+        world.runFor(3 * SECOND);
+        assertNull(world.violation());
+        assertTrue(senders.size() <= 8, senders + " sent to it");
+        assertTrue(senders.stream().allMatch(host -> host.address().startsWith("n")), senders + " sent to it");
+    }
+
+    /** N5 still holds under N10: a relay that finds its own link to be at fault does not wait out its patience. */
+    @Test
+    void aNodeThatIsCutFromItsRelayIsSoonReachedAgain() {
+        world.allowEvents(Long.MAX_VALUE);
+        nodes.forEach(this::startNode);
+        startProgram(15_000);
+        world.runFor(2 * SECOND);
+        SimulatedHost node = net.host(nodes.getLast().address());
+        List<SimulatedHost> askers = new ArrayList<>();
+        net.tapPackets(frames -> frames.forEach(frame -> {
+            if (frame.to() == node && frame.type() == MessageType.GET_MAP) askers.add(frame.from());
+        }));
+        assertTrue(world.runUntil(() -> !askers.isEmpty(), SECOND));
+        SimulatedHost relay = askers.getFirst();
+        assertTrue(relay.address().startsWith("n"), relay + " is no relay");
+        net.cut((from, to) -> from == relay && to == node);
+        assertTrue(world.runUntil(() -> askers.getLast() != relay, 2 * SECOND));
+        assertNull(world.violation());
     }
 
     private SimulatedProcess startNode(NodeEntry node) {
