@@ -124,3 +124,8 @@ So these have four, which with two nodes on each is what the target assumes. A f
 
 It too is written first. In the second run the misses were on machines whose hosts took over half of their time, and their nodes waited up to 3 s in line for a packet. That [has been mended](slow-machines-routes.md), and a cycle now waits for a silent shard.
 **Is the whole rate done for ten cycles, and is the audit right after the faults?** The machines are as in the second run.
+
+### The fourth
+
+It too is written first. **Do the promises hold on 1,000 nodes?** This design has never run on so many. One machine can hold neither their memory nor their million connections, and it can't lose its power.
+Five nodes share each of 200 machines of 4 cores, since the tunnel of one machine can't carry more nodes' packets. They get a light load and its audit, and then torture while machines are paused and lose their power.

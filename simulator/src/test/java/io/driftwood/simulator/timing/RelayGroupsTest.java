@@ -2,6 +2,7 @@ package io.driftwood.simulator.timing;
 
 import static io.driftwood.simulator.world.World.MS;
 import static io.driftwood.simulator.world.World.SECOND;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -95,24 +96,26 @@ class RelayGroupsTest {
     @Test
     void aSilentNodeIsLeftToItsRelay() {
         world.allowEvents(Long.MAX_VALUE);
-        List<SimulatedProcess> processes = nodes.stream().map(this::startNode).toList();
+        nodes.forEach(this::startNode);
         startProgram(15_000);
         world.runFor(2 * SECOND);
         SimulatedHost silent = net.host(nodes.getLast().address());
         Set<SimulatedHost> senders = new HashSet<>();
-        processes.getLast().pause();
-        net.tapPackets(frames -> {
-            if (frames.getFirst().to() == silent) senders.add(frames.getFirst().from());
-        });
+        silent.stallTunnel(world.nowNs(), 3 * SECOND);
+        Set<SimulatedHost> quitters = new HashSet<>();
+        net.tapPackets(frames -> frames.forEach(frame -> {
+            if (frame.to() == silent) senders.add(frame.from());
+            if (frame.type() == MessageType.UNREACHABLE) quitters.add(frame.from());
+        }));
         world.runFor(3 * SECOND);
         assertNull(world.violation());
-        assertTrue(senders.size() <= 8, senders + " sent to it");
-        assertTrue(senders.stream().allMatch(host -> host.address().startsWith("n")), senders + " sent to it");
+        assertEquals(Set.of(), quitters);
+        assertTrue(senders.size() <= Math.sqrt(NODES), senders + " sent to it, which is more than a group");
     }
 
     /** N5 still holds under N10: a relay that finds its own link to be at fault does not wait out its patience. */
     @Test
-    void aNodeThatIsCutFromItsRelayIsSoonReachedAgain() {
+    void aRelayThatIsCutFromANodeSoonSaysSo() {
         world.allowEvents(Long.MAX_VALUE);
         nodes.forEach(this::startNode);
         startProgram(15_000);
@@ -126,7 +129,11 @@ class RelayGroupsTest {
         SimulatedHost relay = askers.getFirst();
         assertTrue(relay.address().startsWith("n"), relay + " is no relay");
         net.cut((from, to) -> from == relay && to == node);
-        assertTrue(world.runUntil(() -> askers.getLast() != relay, 2 * SECOND));
+        List<SimulatedHost> told = new ArrayList<>();
+        net.tapPackets(frames -> frames.forEach(frame -> {
+            if (frame.from() == relay && frame.type() == MessageType.UNREACHABLE) told.add(frame.to());
+        }));
+        assertTrue(world.runUntil(() -> told.contains(net.host("program:7000")), 2 * SECOND));
         assertNull(world.violation());
     }
 
