@@ -26,6 +26,7 @@ import io.driftwood.wire.ClusterMap.NodeEntry;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.PongMessage;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -96,10 +97,14 @@ class RelayGroupsTest {
     @Test
     void aSilentNodeIsLeftToItsRelay() {
         world.allowEvents(Long.MAX_VALUE);
-        nodes.forEach(this::startNode);
+        List<SimulatedProcess> processes = nodes.stream().map(this::startNode).toList();
         startProgram(15_000);
-        world.runFor(2 * SECOND);
         SimulatedHost silent = net.host(nodes.getLast().address());
+        Writer ignored = new PongMessage(-1, 0, 0).frame(new Writer(), 0);
+        // A relay that can't connect must take the node for dead. In a real cluster, marks have connected them all.
+        for (SimulatedProcess process : processes.subList(0, NODES - 1))
+            process.run(() -> process.link(silent.address()).send(ignored));
+        world.runFor(2 * SECOND);
         Set<SimulatedHost> senders = new HashSet<>();
         silent.stallTunnel(world.nowNs(), 3 * SECOND);
         Set<SimulatedHost> quitters = new HashSet<>();
