@@ -7,15 +7,20 @@ import java.util.Arrays;
  * takes the queueing delay to be how far round trips are above their least. The rate is then Little's law.
  *
  * <p>The delay may be of others' making, such as a host that takes the processor away, and then sending less would not
- * shorten it. So the budget never falls below what the poorest network that was measured could bear.
+ * shorten it. So the budget stays at what the poorest network that was measured could bear, until the delay is so long that a
+ * wait in line adds little to it. The machine is then short of time, or shared by many processes, and packets are most of its work.
  *
  * <p>That delay includes jitter, and even an idle network has some. So a process with many links, whose line would be long, has no
  * budget until {@link Congestion} calls for one.
  */
 final class PacketBudget {
     private static final int QUEUED_PACKETS = 8;
-    /** So at least 4,000 packets a second. */
-    private static final long MAX_QUEUEING_NS = 2_000_000;
+    /** So 4,000 packets a second. */
+    private static final long LONG_QUEUEING_NS = 2_000_000;
+    /** Beyond so many times that, the budget falls again. A round of 40 links then takes a third of the delay. */
+    private static final int OVERLOAD_FACTOR = 16;
+    /** So at least 1,000 packets a second. */
+    private static final long MAX_QUEUEING_NS = 8_000_000;
     /** Without a sample for this long, nothing is known and nothing waits. */
     private static final long STALE_NS = 1_000_000_000;
 
@@ -57,13 +62,13 @@ final class PacketBudget {
     }
 
     void measured(long roundTripNs, long floorNs, long nowNs) {
-        queueing.add(Math.min(roundTripNs - floorNs, MAX_QUEUEING_NS));
+        queueing.add(roundTripNs - floorNs);
         floor.add(floorNs);
         roundTrip.add(roundTripNs);
         measuredNs = nowNs;
         // Jitter grows with distance, so as much again as the floor is allowed for it. What is left must be a queue
         // that would call for the least budget.
-        if (roundTrip.get() - 2 * floor.get() > MAX_QUEUEING_NS) congestion.queueSeen(nowNs);
+        if (roundTrip.get() - 2 * floor.get() > LONG_QUEUEING_NS) congestion.queueSeen(nowNs);
     }
 
     boolean isInForce(long nowNs) {
@@ -80,7 +85,7 @@ final class PacketBudget {
 
     /** What one more hop would add to a round trip, once the network is no longer overloaded. */
     long hopNs() {
-        return floor.get() + queueing.get();
+        return floor.get() + Math.min(queueing.get(), LONG_QUEUEING_NS);
     }
 
     /** The time between packets that the network can bear, or 0 if they are not scarce. */
@@ -89,7 +94,9 @@ final class PacketBudget {
     }
 
     private long queueingNs(long nowNs) {
-        return isInForce(nowNs) ? queueing.get() : 0;
+        if (!isInForce(nowNs)) return 0;
+        long delayNs = queueing.get();
+        return Math.max(Math.min(delayNs, LONG_QUEUEING_NS), Math.min(delayNs / OVERLOAD_FACTOR, MAX_QUEUEING_NS));
     }
 
     /** How long until a packet may go. Not positive if one may now. */

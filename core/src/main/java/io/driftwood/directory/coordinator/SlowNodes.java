@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>It is marked slow once it has been an outlier for {@link #MARK_HEARTBEATS} more than it has not. One pause is not enough.
  *   <li>The mark goes in the same way, but more slowly, and twice as slowly each time. A node that is only slow while it leads would
  *       otherwise be given the lead and lose it for ever. It also goes more slowly in a large cluster, where one slow leader holds up
- *       every program and every cycle.
+ *       every program and every cycle. Not if many are marked, which is the trace of some common trouble.
  * </ol>
  */
 final class SlowNodes {
@@ -32,6 +32,7 @@ final class SlowNodes {
     private static final int MARK_HEARTBEATS = 40;
     private static final int UNMARK_HEARTBEATS = 120;
     private static final int MAX_DOUBLINGS = 6;
+    private static final int NODES_PER_LASTING_MARK = 10;
 
     /** A slow processor makes everything else look slow, so it comes first. */
     private static final List<Slowness> CAUSES = List.of(Slowness.PROCESSOR, Slowness.DISK, Slowness.NETWORK);
@@ -86,8 +87,7 @@ final class SlowNodes {
                 if (history(node).delayNs(cause) >= Math.max(MIN_SLOW_NS, MIN_TIMES_MEDIAN * sorted[sorted.length / 2]))
                     outliers.putIfAbsent(node.id(), cause);
         }
-        long unmarkHeartbeats =
-                UNMARK_HEARTBEATS * settings.intervalNs(map.nodes().size()) / settings.heartbeatNs();
+        long unmarkHeartbeats = unmarkHeartbeats(map, settings);
         Map<Integer, Slowness> changes = new HashMap<>();
         for (NodeEntry node : heard) {
             Slowness found = outliers.getOrDefault(node.id(), Slowness.NONE);
@@ -95,6 +95,12 @@ final class SlowNodes {
                 changes.put(node.id(), found);
         }
         return changes;
+    }
+
+    private static long unmarkHeartbeats(ClusterMap map, DirectorySettings settings) {
+        int size = map.nodes().size();
+        boolean areMany = map.nodes().stream().filter(NodeEntry::isSlow).count() * NODES_PER_LASTING_MARK > size;
+        return areMany ? UNMARK_HEARTBEATS : UNMARK_HEARTBEATS * settings.intervalNs(size) / settings.heartbeatNs();
     }
 
     private boolean hasLasted(History node, boolean isMarked, boolean isOutlier, long unmarkHeartbeats) {
