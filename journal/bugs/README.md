@@ -630,6 +630,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | id | what went wrong | |
 |---|---|---|
 | [kotlin-cannot-name-a-field](kotlin-cannot-name-a-field.md) | `Field.of(Account::balance)` threw in Kotlin | fixed |
+| [wait-for-shard-earns-rest](wait-for-shard-earns-rest.md) | after a cycle had waited out an outage, an idle heap kept its garbage for minutes | fixed |
 | [lazy-follower-stays-behind](lazy-follower-stays-behind.md) | a follower that read its log from the disk applied it too slowly ever to catch up | fixed |
 | [new-zone-rules-stop-compare](new-zone-rules-stop-compare.md) | `compareAndSet` never matched a `ZonedDateTime` that a JDK with other zone rules had stored | fixed |
 | [published-port-names-no-address](published-port-names-no-address.md) | behind a published port, a refusal did not say which address was out of reach | fixed |

@@ -141,6 +141,15 @@ class GcCoordinatorTest implements DirectoryView {
     }
 
     @Test
+    void aWaitForASilentShardEarnsNoRest() {
+        long waiting = fallSilentInAMarkAfterAnOutageOf(10);
+        run(14);
+        isShardSilent = false;
+        run(10);
+        assertTrue(completedInFull.containsAll(List.of(waiting, waiting + 1)));
+    }
+
+    @Test
     void aLongMarkWaitsOutEvenTheFirstOutageForAsLongAsItHadRun() {
         programs = ExpiredPrograms.NONE;
         hasSecondShard = true;
