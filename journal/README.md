@@ -156,7 +156,7 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | [A cluster inside a test](embedded-cluster.md) | Production nodes as threads of the program's JVM, with no options | Ready in 1.8 s from cold |
 | [Shading the released jars](shading.md) | Netty, MicroRaft and Agrona go inside our jars, under other names | The client failed at start under Spring Boot 3.5 and 4.0.0 |
 | [A starter for Spring Boot](spring-starter.md) | One jar for both Boots; a listener for metrics; no fallback on an embedded cluster | A program with no listener pays one test of a field |
-| [A new user's trial](new-user-trial.md) | Refuse a wrong type when a collection is opened; look at a key again after a distant read | A box office, written from the documents alone, passed every audit; a second type spoiled a map for all its readers |
+| [A new user's trial](new-user-trial.md) | Refuse a wrong type when a collection is opened; look at a key again after a distant read | A box office, written from the documents alone, passed every audit; a second type spoiled a map for all its readers. In a planning service, an import left plans booking stale voyages |
 | [A shorter manual](short-manual.md) | Say what a job needs, once, and leave a rare case to its error | The manual had 45,800 words, and the changelog 8,800 |
 | [Building a plan](building-a-plan.md) | Reserve references ahead | Two rounds in place of three, and a p50 lower by 0.5 to 2 ms |
 | [Threads or futures](planner-threads.md) | The planner uses futures, on the client's loop | 1.6 to 1.8 times the replans for the CPU |

@@ -4,6 +4,8 @@
 
 Driftwood was tried independently, as a Java developer who knows Hazelcast would, from README.md, docs/ and the released jars' Javadoc alone.
 
+[A second trial](#a-second-trial-a-planning-service) made an import say whether it changes mutable values or replaces them.
+
 ## What was tried
 
 A theatre's box office, in plain Java with Maven: maps of shows, patrons and bookings, an index by patron, a sorted map of seats, a codec and a watch. A booking is one transaction over all four maps.
@@ -49,3 +51,44 @@ The trial did not meet this [bug](bugs.md#a-plain-get-showed-a-value-as-it-was-a
 - A handle made in a transaction can't be an index's key in that transaction, and the message does not mention the index.
 - A closed map's error speaks of a scope. A list with no name does not remember its type.
 - Under heavy contention less gets done than under light.
+
+## A second trial: a planning service
+
+Commit `2ded6fbb` was tried as a new user would, from README.md, docs/ and CHANGELOG.md alone, as a Maven project outside the checkout against the unpacked release.
+It kept 20,000 orders in a map with four indexes, and mutable voyages in a sorted map. A replan chose a voyage by `peek`, booked it by `add` and sent an event. An optimiser used `expect`,
+a report on a view compared the orders' slots with the voyages' bookings, and a Python script read both. A test used the embedded cluster, and killed a node.
+The local cluster was then grown from three nodes to four, spread, exported, imported, backed up and restored. A bad deploy put 197 orders on the wrong voyages, and all were mended by the manual's steps.
+
+The service compiled at the second attempt. TLS, Spring, systemd, Kubernetes, an upgrade and a salvage were not tried.
+
+| What stood in the way | Now |
+|---|---|
+| **An export of the voyages was imported again, and the bookings stopped adding up:** 4,343 slots in orders, and 4,790 booked. Each key had got a new object, and the plans pointed to the old ones. The manual said both "each value is a new object" and that a line "changes only that" | A map that has mutable values needs `--in-place` or `--replace` |
+| Of 59 respellings of an import's file, none was misread. `2027-01-09 08:30:00Z` and an offset of `+0000` were refused | They are taken. A time with no offset, and `01/02/2027`, are still refused by name |
+| "key LF-1 of 1:128:1 was not as the transaction expected" | It names the map |
+| `cluster up --port` on a restored directory said "start it as it was", and advised a `cluster down --wipe` that would have wiped the default directory instead | It gives the seeds, and the directory |
+| Nothing said how to grow a local cluster | The refusal of a second `cluster up` does, and so does Getting started |
+| "Give its first parts" did not say how to scan the record keys that begin with one, and `--prefix` only refused | Both say to give it as both bounds |
+| `top` showed peeks of a counter as `(read whole)`, and the cure for that was `tx.get(handle, field)` | Lock waits have a row of their own, with `estimateAll` |
+| `scope.lease` throws `InterruptedException` | Documented |
+
+### Importing mutable values
+
+| Option | Why not, or why |
+|---|---|
+| Warn afterwards | The damage is done, and no command can undo it. |
+| Always set the fields in place | It is what a person who mends one price means. But two keys that share an object would not get their own values, and it gives up the speed of a load. |
+| Refuse only a line whose key exists | It takes a read for each line, and stops half-way through a file. |
+| Refuse at the start, unless the map is empty or the command says which | Chosen. Immutable values need no option, since nothing can change them in place. |
+
+`--in-place` makes a transaction of each line, in order. In one run on four crowded cores, 3,000 lines took 12.7 s that way, and 4.0 s with `--replace`, the start of the command included.
+It is meant for small changes, so the lines are not batched.
+
+### Left as it was
+
+- A failed expectation says neither what was expected nor what was found.
+- When a local cluster grows, its view server moves to the next free ports, and `--memory` is not remembered.
+- A program that is given a view server's address as its seed waits 30 s, and hears only that no cluster answered. The reverse mistake is named.
+- A command for a local cluster that is down waits 10 s, and says that it did not answer in time.
+- `top` showed a program losing 14% of its attempts, and no conflict: ten objects with lock waits had filled the table.
+- `get MAP` lists the indexes among the header's raw fields. `scan` takes the map as an argument, while `export` and `import` take `--map`.
