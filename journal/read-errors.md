@@ -67,7 +67,7 @@ member that was cut off kept a needless copy for as long. It now asks for a full
 
 ## What it does not do
 
-- A kept copy is not taken back into use by itself. An operator can ([docs/operating/recovery.md](../docs/operating/recovery.md#a-copy-that-was-set-aside)).
+- A kept copy is not taken back into use by itself. An operator can ([raft/README.md](../raft/README.md#a-copy-that-was-set-aside)).
 - Damage to the very last batch of the log, or the loss of its newest file, looks like a crash, and nothing is kept for it. It counts as the one old disk.
 - A sector that never reads is retried for ever, and holds up that node's other reads of its log. The node hands over, and after the grace period its
   members are made again elsewhere, if there is a node for them.

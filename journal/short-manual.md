@@ -19,6 +19,13 @@ words on unreadable ones than on sending. The changelog listed every fix of two 
 Two things moved and were not cut. The conversion of early releases' data is in [convert/README.md](../convert/README.md), since nobody who begins
 with 0.1.0 needs it. The changelog's lists of fixes are in the history of `CHANGELOG.md`, and [bugs/](bugs/README.md) has each bug.
 
+## From 36,000 words to under 32,000
+
+A second pass cut sentences, and kept every page. The internals gave most: 1,800 words of thresholds and special cases, which the class that keeps each rule or
+[the notes on the rules](../core/README.md#notes-on-the-rules) mostly had too. No rule or promise went, and none changed its number. The rest was mainly said twice, in a guarantee and on a page for users.
+The proof of a full-restart recovery, and the repair of a copy that was set aside, moved to [the raft module's guide](../raft/README.md), beside the details that were already there.
+The guarantees gave little, since almost every clause is a limit that some check relies on.
+
 ## Rare cases that left the manual
 
 These held when they were taken out, and are in the manual's own words.
@@ -167,6 +174,36 @@ These held when they were taken out, and are in the manual's own words.
   Programs' own counts are of their last 5 to 10 s. It names a map if that is under one of the first 200 roots.
 - A shard with objects from protocol 9 first gives each one that migrated its id, so that a salvage can find it. That takes about three full
   collections, so it waits for a program that is absent, and for a salvage's hold.
+- If `driftwood_route_changes_total` keeps rising while `driftwood_relayed_routes` falls, processes are giving up on their relays.
+- A salvage needs no `--stopped` for nodes on loopback. The view server of `cluster up --views` has a gap of 1 s. Every address of a name is tried.
+- Spring's `driftwood.calls` has the kinds `read`, `write`, `commit` and `transaction`, and the outcomes `ok`, `conflict`, `refused`, `overloaded`, `full`, `unknown`, `expired` and `error`.
+- To preserve newer data, the client reads a nested record, a `float` or a `BigInteger` before it replaces one, which takes another round trip.
+
+### Internals
+
+- R3: A replica whose disk has refused its copy for the grace period is moved to one with more room.
+- R9: The grace period counts under however many coordinators. With no coordinator, a leader of three suspends a replica by itself.
+- R13: The disk of a node which the leader's map lacks does not count. A leader whose map lacks its shard serves nothing.
+- S1: Without direct I/O, a start copies the log and the records anew. It takes the room from the reserve if it must, and is refused if even that is too little.
+- S8, S9: A node that starts above its `disk` may write what it needs to get below it. A snapshot counts at the size of the leader's state, if that has grown since. While the file system is full,
+  room passes between the node's files a page at a time, so that other software has little chance to take it.
+- F6: A shard's recovery waits at most 2 s to hear from a witness. V7: Nodes give up a copy that the view server has not asked for lately.
+- P2: The commands with stamps are those for the roots, a drain, a maintenance and an eviction.
+- T4: A move is called off after 3 s of silence, unless the destination has acknowledged the copy.
+- T7: A move is proven if the source has said so, a program has changed the copy, or a salvage has found a stub that leads to it. A salvage prefers copies on shards that have lost nothing. If the
+  birthplace has gone back to an earlier object in that slot, that one moves aside, and one stub stands for both ids.
+- G10: A large shard is handed back to its preferred leader only after its mark. G11: TRACE also queues a wide image that a transaction has prepared.
+- G12: Waypoints are picked when a mark has moved on to an idle shard 64 times in a row.
+- G15: During a loan, the loop logs every mark that arrives and is no mark root yet, and notes no progress. The loan's return is activity.
+- G16: It takes the removal of an eighth of the references. G17: It begins above 24 shards, and marks that a gatherer declines, or does not answer, go to their own shards.
+- Q1: A shard whose log is stuck counts as silent.
+- X5: A transaction that has a single attempt always gives up at a lock on an object that it has read.
+- X8: A guard on a field that has gone is a conflict, and a write to one is an error only if the object still lacks it at the validation.
+- X9: A transaction withdraws its claim along with its commit, unless it has already lost a turn that way.
+- X11: The leader is confirmed by a follower, or in a large cluster by the coordinator, which names each shard's term with its question.
+- X15: A copy is shown only to a read that is not logged. Copies end with the term, and at each step of a founding.
+- B3: A writer that guesses stops when the leaf has 255 entries.
+- A2: Commits that wait at other shards count too, if those get an eighth of the program's work. While the shards with queues get less than that, work may wait there for a quarter of its deadline.
 
 ### Limits and settings
 
