@@ -30,6 +30,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** N7: a program that fills a relay's links shuts nobody else out. The links are full, and their pings still get through. */
@@ -50,14 +51,15 @@ class CrowdedRelayTest implements Loop {
     private long nowNs;
 
     CrowdedRelayTest() {
-        start();
+        start(4);
     }
 
-    private void start() {
-        List<NodeEntry> nodes = IntStream.rangeClosed(1, 4)
+    private void start(int count) {
+        List<NodeEntry> nodes = IntStream.rangeClosed(1, count)
                 .mapToObj(node -> new NodeEntry(node, "" + node, "host" + node))
                 .toList();
-        for (int id : new int[] {PROGRAM, 1, 2, 3, 4}) {
+        for (int id : IntStream.concat(IntStream.of(PROGRAM), IntStream.rangeClosed(1, count))
+                .toArray()) {
             parties.put(id, new Party(id));
             party(id).router.update(new ClusterMap(1, 1, nodes, new int[] {1}, List.of(), 0));
         }
@@ -170,6 +172,35 @@ class CrowdedRelayTest implements Loop {
         }
     }
 
+    /** N4. To go direct even for a round trip would open a link for each. */
+    @Test
+    void aSilentRelaysRoutesGoStraightToTheNextRelay() {
+        start(16);
+        Router router = party(PROGRAM).router;
+        List<RoutedLink> routes = IntStream.rangeClosed(1, 16)
+                .mapToObj(node -> requireNonNull(router.routes.to(node)))
+                .toList();
+        for (int round = 0; round < 10; round++) routes.forEach(route -> ask(PROGRAM, route, 1));
+        Neighbor silent = routes.stream()
+                .flatMap(route -> Stream.ofNullable(route.relay()))
+                .findFirst()
+                .orElseThrow();
+        List<RoutedLink> moved =
+                routes.stream().filter(route -> route.relay() == silent).toList();
+        cut.add(List.of(PROGRAM, silent.node));
+        long changes = router.meter().routeChanges();
+        for (int round = 0; round < 100 && moved.stream().anyMatch(route -> route.relay() == silent); round++)
+            ask(PROGRAM, moved.get(0), 1);
+        ask(PROGRAM, moved.get(0), 1);
+        assertEquals(
+                2,
+                moved.stream()
+                        .filter(route -> route.relay() != null && route.relay() != silent)
+                        .count(),
+                "all but the new relay's own");
+        assertEquals(moved.size(), router.meter().routeChanges() - changes);
+    }
+
     /** A4. */
     @Test
     void aRenewalIsKnownInsideItsEnvelope() {
@@ -184,7 +215,7 @@ class CrowdedRelayTest implements Loop {
 
     private void takeADetourWithoutGroups() {
         grouping = Grouping.NEVER;
-        start();
+        start(4);
         cut.add(List.of(PROGRAM, DESTINATION));
         ask(PROGRAM, 1000);
     }
