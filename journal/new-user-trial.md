@@ -90,5 +90,5 @@ It is meant for small changes, so the lines are not batched.
 - When a local cluster grows, its view server moves to the next free ports, and `--memory` is not remembered.
 - A program that is given a view server's address as its seed waits 30 s, and hears only that no cluster answered. The reverse mistake is named.
 - A command for a local cluster that is down waits 10 s, and says that it did not answer in time.
-- `top` showed a program losing 14% of its attempts, and no conflict: ten objects with lock waits had filled the table.
+- `top` showed a program losing 14% of its attempts, and no conflict, probably because ten objects with lock waits had filled the table.
 - `get MAP` lists the indexes among the header's raw fields. `scan` takes the map as an argument, while `export` and `import` take `--map`.
