@@ -47,7 +47,7 @@ final class Bulk {
         return new Call("keys", op);
     }
 
-    private static List<Long> every(int offset) {
+    static List<Long> every(int offset) {
         return LongStream.range(0, REGISTERS).mapToObj(i -> i * STRIDE + offset).toList();
     }
 

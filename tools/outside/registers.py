@@ -2,7 +2,7 @@
 import bisect, collections
 from calls import IN_DOUBT, life
 
-ORDER_OF = {"register": "B2 G2", "root": "B2 G2", "plan": "B2 G2", "counter": "B2 G2", "ledger": "G17", "board": "G17", "yard": "G22", "map": "D4", "watch": "G21",
+ORDER_OF = {"register": "B2 G2", "root": "B2 G2", "plan": "B2 G2", "counter": "B2 G2", "ledger": "G17", "board": "G17", "slate": "G17 D78 D79", "yard": "G22", "map": "D4", "watch": "G21",
             "large": "B2 G2", "wide": "B2 G2", "job": "G17", "booking": "G17 D39", "keys": "D41", "append": "G17 D4 D43", "mail": "G10 B2 G2"}
 
 
@@ -99,4 +99,4 @@ class Registers:
             rivals = (window(w["id"]) for w in [self.replacer.get((key, version)), *self.blind.get(key, ())] if w and w["id"] != version)
             if any(early < c["end"] and late >= since for early, late in rivals): continue
             if any(w["start"] < c["end"] and w.get("r", {}).get(key, version) == version for w in unseen[key]): continue
-            self.broke("B2 G2", "a compare-and-set failed, though the value was the expected one throughout", c, wrong=True)
+            self.broke(c.get("for", "B2 G2"), "a compare-and-set failed, though the value was the expected one throughout", c, wrong=True)
