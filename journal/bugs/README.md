@@ -349,7 +349,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 |---|---|---|
 | [abandoned-transaction-keeps-garbage](abandoned-transaction-keeps-garbage.md) | a body that never completed kept all that it had read | fixed |
 | [added-index-stops-old-writers](added-index-stops-old-writers.md) | an index on a new component failed every write of the older program | fixed |
-| [admitted-puts-refused](admitted-puts-refused.md) | a map's puts are let in, and then their own requests are refused | open |
+| [admitted-puts-refused](admitted-puts-refused.md) | a map's puts are let in, and then their own requests are refused | **open** |
 | [appends-outlast-deadline](appends-outlast-deadline.md) | a transaction of 5,000 appends ran out of time | fixed |
 | [backup-across-finish-upgrade](backup-across-finish-upgrade.md) | a backup said protocol 9, and held shards of protocol 10 | fixed |
 | [backup-beside-bad-disk](backup-beside-bad-disk.md) | a backup never ended while one node's disk failed or hung | fixed |
@@ -364,7 +364,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [bystander-write-held](bystander-write-held.md) | the collector holds up a large write that has no references | fixed |
 | [capped-backlog-never-sheds](capped-backlog-never-sheds.md) | an overload that filled a client's queue was no longer shed | fixed |
 | [caught-unreadable-stops-queue](caught-unreadable-stops-queue.md) | a worker that caught an unreadable message never got past it | fixed |
-| [changed-index-misses-entries](changed-index-misses-entries.md) | an index whose function had changed missed entries | **open** |
+| [changed-index-misses-entries](changed-index-misses-entries.md) | an index whose function had changed missed entries | fixed |
 | [channel-outgrows-capacity](channel-outgrows-capacity.md) | a channel for 4 held 200 messages | **open** |
 | [client-closed-by-brief-shortage](client-closed-by-brief-shortage.md) | a moment's shortage of memory closed a client for good | fixed |
 | [client-dead-after-oom](client-dead-after-oom.md) | a full Java heap left calls and `close` waiting for ever | fixed |
@@ -440,8 +440,8 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [large-transactions-refuse-each-other](large-transactions-refuse-each-other.md) | large transactions that share no object are refused on crowded nodes | **open** |
 | [large-value-not-replaced](large-value-not-replaced.md) | a second put of a mutable value of 1.7 MB is over the limit of a request | fixed |
 | [large-value-not-updated](large-value-not-updated.md) | update and load could not replace a mutable value of 1.7 MB | fixed |
-| [large-watches-rerun-when-idle](large-watches-rerun-when-idle.md) | hundreds of large watches ran their queries again and again, though nothing changed | open |
-| [last-of-directory-needs-salvage](last-of-directory-needs-salvage.md) | a node that is lost while another is suspended takes a salvage | open |
+| [large-watches-rerun-when-idle](large-watches-rerun-when-idle.md) | hundreds of large watches ran their queries again and again, though nothing changed | **open** |
+| [last-of-directory-needs-salvage](last-of-directory-needs-salvage.md) | a node that is lost while another is suspended takes a salvage | **open** |
 | [last-release-cannot-skip-other-record](last-release-cannot-skip-other-record.md) | a client of the last release could not read a value whose newer component it should have ignored | fixed |
 | [late-command-undoes-a-later-one](late-command-undoes-a-later-one.md) | a copy of an operator's command that came late undid the next command | fixed |
 | [late-embedded-blames-jar](late-embedded-blames-jar.md) | a test that asked for an embedded cluster too late was told that the jar was missing | fixed |
@@ -458,7 +458,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [log-overruns-its-share](log-overruns-its-share.md) | after a salvage, one of a node's logs outgrows its share of the disk | no longer shown |
 | [logged-unreadables-fill-channel](logged-unreadables-fill-channel.md) | messages that were set aside kept a channel full | fixed |
 | [logged-unreadables-starve-queue](logged-unreadables-starve-queue.md) | unreadable messages came back faster than a consumer got through them | fixed |
-| [long-deadline-prolongs-overload](long-deadline-prolongs-overload.md) | with a long deadline, an overload outlasts its cause | open |
+| [long-deadline-prolongs-overload](long-deadline-prolongs-overload.md) | with a long deadline, an overload outlasts its cause | **open** |
 | [long-held-record-inherits](long-held-record-inherits.md) | a record that was read long before a newer program came is taken for a constructed one | fixed |
 | [lookalike-trials-outlast-deadline](lookalike-trials-outlast-deadline.md) | writes of large sets run out of time in a map with a lambda's index | fixed |
 | [lookalikes-hide-entry](lookalikes-hide-entry.md) | an older program's search missed an entry whose set it saw fewer elements of | fixed |
@@ -479,8 +479,8 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [narrowing-later-version-admitted](narrowing-later-version-admitted.md) | a later version that narrowed a number was taken for an older one | fixed |
 | [nested-key-stops-older-writer](nested-key-stops-older-writer.md) | an index on a nested record that had gained a component failed an older program's puts | fixed |
 | [new-handles-cannot-be-hashed](new-handles-cannot-be-hashed.md) | a transaction could not put its new objects in a set | fixed |
-| [new-shard-ages-garbage](new-shard-ages-garbage.md) | a shard that opens during an outage makes all objects old again | open |
-| [newer-constant-stops-removal](newer-constant-stops-removal.md) | an older program could not remove an indexed entry that it could not read | **open** |
+| [new-shard-ages-garbage](new-shard-ages-garbage.md) | a shard that opens during an outage makes all objects old again | **open** |
+| [newer-constant-stops-removal](newer-constant-stops-removal.md) | an older program could not remove an indexed entry that it could not read | fixed |
 | [no-pledge-with-long-election](no-pledge-with-long-election.md) | a stop ended before its pledges were due | fixed |
 | [no-rejoin-after-oom-at-linking](no-rejoin-after-oom-at-linking.md) | a client never joined again once a lambda had failed to link | fixed |
 | [no-rejoin-after-thread-shortage](no-rejoin-after-thread-shortage.md) | a client that expired while no thread could be started never joined again | fixed |
@@ -526,7 +526,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [restart-clears-expiry-alarm](restart-clears-expiry-alarm.md) | a restart made `status --check` pass on a certificate that was about to expire | fixed |
 | [restart-in-a-move-beside-zone](restart-in-a-move-beside-zone.md) | a new voter's restart leaves its shard waiting for a dead zone | **open** |
 | [restore-on-mixed-sizes](restore-on-mixed-sizes.md) | a cluster restored on to nodes of different sizes never lets a program in | **open** |
-| [restore-repeats-busy-ids](restore-repeats-busy-ids.md) | a restored cluster can still repeat an id that was given out after its backup | **open** |
+| [restore-repeats-busy-ids](restore-repeats-busy-ids.md) | a restored cluster could still repeat an id that was given out after its backup | fixed |
 | [restore-repeats-ids](restore-repeats-ids.md) | a restored cluster gave new objects the ids of those made after the backup | fixed |
 | [retired-component-dropped](retired-component-dropped.md) | setting a list took a retired component from its unchanged elements | fixed |
 | [reused-key-array](reused-key-array.md) | a key was encoded after its call had returned | fixed |
@@ -546,7 +546,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [second-salvage-loses-written-migrant](second-salvage-loses-written-migrant.md) | an object that had survived one salvage in mid-move was lost by the next | fixed |
 | [seen-message-refuses-commit](seen-message-refuses-commit.md) | a transaction that hands `receiveAsync` to another future, and uses only `isPresent()` or `attempt()`, fails, and the message goes back | fixed |
 | [setting-decides-replicated-state](setting-decides-replicated-state.md) | members could differ by a setting, or by an error's words | fixed |
-| [shared-slot-keeps-garbage](shared-slot-keeps-garbage.md) | two objects that a salvage has left in one slot keep each other alive | open |
+| [shared-slot-keeps-garbage](shared-slot-keeps-garbage.md) | two objects that a salvage has left in one slot keep each other alive | **open** |
 | [short-blocks-escape-watchdog](short-blocks-escape-watchdog.md) | callbacks of 250 ms made other calls miss their deadlines | fixed |
 | [shrunk-cluster-runs-out-of-heap](shrunk-cluster-runs-out-of-heap.md) | after a drain, leases and prepared transactions ran nodes out of Java heap | fixed |
 | [silences-add-up-over-a-pause](silences-add-up-over-a-pause.md) | a program's silences on either side of a pause of the directory added up | fixed |
@@ -555,9 +555,9 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [slow-disk-stays-damaged](slow-disk-stays-damaged.md) | damage is not mended in time on a disk that is far behind its load | no longer shown |
 | [slow-election-after-stop](slow-election-after-stop.md) | a rolling restart on crowded cores failed calls | fixed |
 | [slow-load-no-longer-halved](slow-load-no-longer-halved.md) | a load over a slow link failed where it used to go on in smaller chunks | fixed |
-| [slow-operator-starved](slow-operator-starved.md) | listing the roots makes a farther operator's commands fail | open |
+| [slow-operator-starved](slow-operator-starved.md) | listing the roots makes a farther operator's commands fail | **open** |
 | [slow-taken-for-overload](slow-taken-for-overload.md) | calls are refused as an overload when a network or a disk has only become slow | fixed |
-| [small-queue-stops-cycles](small-queue-stops-cycles.md) | cycles keep being given up if the barrier's queue is tiny | open |
+| [small-queue-stops-cycles](small-queue-stops-cycles.md) | cycles keep being given up if the barrier's queue is tiny | **open** |
 | [small-shard-fills-a-node](small-shard-fills-a-node.md) | a shard that is sent as entries can fill a node that is nearly out of disk | fixed |
 | [sound-links-called-down](sound-links-called-down.md) | relay groups fell apart in a large cluster, and `status` called sound links down | fixed |
 | [sparse-words-not-counted](sparse-words-not-counted.md) | scattered small objects took memory that no limit counted | fixed |
@@ -575,16 +575,16 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [stop-beside-zone-and-pause](stop-beside-zone-and-pause.md) | a restart beside a dead zone and a short pause left shards waiting for the zone | fixed |
 | [stop-cleared-by-last-report](stop-cleared-by-last-report.md) | a stop was cleared by the last report of a node that had just died | fixed |
 | [stray-file-written-over](stray-file-written-over.md) | another program's file in a data directory was written over | fixed |
-| [stray-seed-behind-a-name](stray-seed-behind-a-name.md) | a stray seed can still win if its cluster could be the one that the seeds name | **open** |
+| [stray-seed-behind-a-name](stray-seed-behind-a-name.md) | a stray seed could still win if its cluster could be the one that the seeds name | fixed |
 | [stray-seed-takes-writes](stray-seed-takes-writes.md) | a program joined another cluster, which confirmed its writes | fixed |
 | [stuck-moves-block-others](stuck-moves-block-others.md) | moves that waited for a dead shard blocked migrations between healthy ones | fixed |
-| [suspended-leaver-not-taken-back](suspended-leaver-not-taken-back.md) | a move's source that was away past `grace` never votes again | open |
+| [suspended-leaver-not-taken-back](suspended-leaver-not-taken-back.md) | a move's source that was away past `grace` never votes again | **open** |
 | [synchronized-body-hangs](synchronized-body-hangs.md) | a read inside `synchronized (tx)` never ended | fixed |
 | [taken-after-failed-commit-loses-message](taken-after-failed-commit-loses-message.md) | an unreadable message was lost if it was taken after its commit had failed | fixed |
 | [taken-after-scope-loses-message](taken-after-scope-loses-message.md) | an unreadable message was lost if it was taken after its scope had closed | fixed |
 | [taken-after-throw-takes-nothing](taken-after-throw-takes-nothing.md) | `taken()` returned a message that was back in its channel | fixed |
 | [third-host-not-used](third-host-not-used.md) | a shard kept two members on one host, though a third host could hold one | fixed |
-| [third-zone-drops-voter](third-zone-drops-voter.md) | a move that spreads a shard leaves it two voters for the whole copy | open |
+| [third-zone-drops-voter](third-zone-drops-voter.md) | a move that spreads a shard leaves it two voters for the whole copy | **open** |
 | [tickets-stop-large-transactions](tickets-stop-large-transactions.md) | one program's tickets and leases kept out a large transaction | fixed |
 | [timed-out-sends-outgrow-heap](timed-out-sends-outgrow-heap.md) | sends that their callers had timed out filled the Java heap | fixed |
 | [timed-out-stage-is-acknowledged](timed-out-stage-is-acknowledged.md) | a commit acknowledged a message whose stage had timed out before it ran | fixed |
@@ -603,7 +603,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [undo-after-interrupted-rm](undo-after-interrupted-rm.md) | `convert undo` takes partly deleted old files for whole ones once their inventory is gone | fixed |
 | [undo-splits-cluster](undo-splits-cluster.md) | undo took some directories back, and left the rest | fixed |
 | [undo-takes-partial-files](undo-takes-partial-files.md) | `convert undo` took partly deleted old files for whole ones | fixed |
-| [unreachable-write-unknown](unreachable-write-unknown.md) | a write that begins just after a cut is unknown, and not refused | open |
+| [unreachable-write-unknown](unreachable-write-unknown.md) | a write that begins just after a cut is unknown, and not refused | **open** |
 | [unreadable-message-is-dropped](unreadable-message-is-dropped.md) | `scope.receive` acknowledged a message that it could not return | fixed |
 | [unreadable-message-loses-its-place](unreadable-message-loses-its-place.md) | a message whose lease had ended was moved behind later ones | fixed |
 | [unreadables-hold-up-slow-consumer](unreadables-hold-up-slow-consumer.md) | unreadable messages that nobody took kept a consumer from the rest | fixed |
@@ -621,7 +621,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [write-held-after-clear](write-held-after-clear.md) | the collector holds up a write of one long after a burst of removed references | fixed |
 | [write-lands-after-failed-loop-and-close](write-lands-after-failed-loop-and-close.md) | a write of a failed loop could land after `close` had returned | fixed |
 | [written-float-gets-others-digits](written-float-gets-others-digits.md) | a number that an older program wrote was given another key's digits | fixed |
-| [zone-dies-during-restart](zone-dies-during-restart.md) | a node that dies while another is restarting leaves their groups waiting for it | open |
+| [zone-dies-during-restart](zone-dies-during-restart.md) | a node that dies while another is restarting leaves their groups waiting for it | **open** |
 | [zoneless-node-gets-no-share](zoneless-node-gets-no-share.md) | a node with no zone relieves nobody in a zoned cluster on one host | fixed |
 | [zoneless-node-shares-host](zoneless-node-shares-host.md) | a missing `rack` or `zone` put two replicas of every group on one host | fixed |
 

@@ -286,6 +286,12 @@ class Expiries(Case):
 
 
 class Advice(Case):
+    def test_a_slow_status_may_be_of_any_instant_until_it_comes(self):
+        slow = [dict(at=5 * S, answered=7 * S, problems=["Shard 1 has no leader. See 'driftwood recover'."])]
+        reads = lambda until: [call(i, "register", "read", i * S // 10, i * S // 10 + 1, shard=1) for i in range(1, until)]
+        self.passes(*reads(55), statuses=slow)
+        self.breaks("G16", "advised", *reads(80), statuses=slow)
+
     def test_no_recovery_is_advised_for_a_shard_that_answers(self):
         status = [dict(at=S, problems=["Shard 1 has no leader: run driftwood recover"])]
         reads = [register(i, "read", i * S / 2, i * S / 2 + 1, shard=1) for i in range(3)]

@@ -26,6 +26,12 @@ class KnownIssuesTest {
     }
 
     @Test
+    void theIndexSaysWhichAreOpen() throws IOException {
+        String index = Files.readString(BUGS.resolve("README.md"));
+        assertEquals(open(), matches("(?m)^\\| \\[([\\w-]+)].*\\| \\*\\*open\\*\\* \\|$", index));
+    }
+
+    @Test
     void theManualHasJustThoseThatAreOpen() throws IOException {
         assertEquals(open(), matches(ENTRY, Files.readString(LIST)));
     }
