@@ -8,7 +8,7 @@ import java.util.function.Consumer;
  */
 final class Bookings {
     static final int VESSELS = 3, PURSES = 24;
-    private static final int BOOKED = 0, FUEL = 1, LICENCE = 2, MOST_FUEL = 12;
+    static final int BOOKED = 0, FUEL = 1, LICENCE = 2, MOST_FUEL = 12, MOST_BOOKED = 24;
     private static final List<String> NAMES = List.of("booked", "fuel");
 
     static void start(int threads, int restMs) {
@@ -27,7 +27,7 @@ final class Bookings {
     private static long capacity(World world, Transaction tx, Call c, int vessel) {
         long licence = tx.getLong(world.vessels.get(vessel), LICENCE);
         c.reads("licence" + vessel, licence);
-        return 15 + licence % 10;
+        return MOST_BOOKED - 9 + licence % 10;
     }
 
     /** Books slots on one vessel, gives some back on another, or both. */

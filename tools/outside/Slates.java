@@ -16,7 +16,8 @@ final class Slates {
         Program.start(threads, restMs, (world, scope) -> {
             int a = Program.dice(World.SLATES), b = (a + 1 + Program.dice(World.SLATES - 1)) % World.SLATES, kind = Program.dice(100);
             var map = Program.anyOf(maps);
-            if (kind < 65) transfer(world, scope, a, b);
+            if (kind < 55) transfer(world, scope, a, b);
+            else if (kind < 65) estimate(world, scope, Program.dice(Bookings.VESSELS));
             else if (kind < 85) replace(map.getKey(), map.getValue(), Program.schema.in(scope));
             else if (kind < 93) toggle(map.getValue(), Program.schema.in(scope));
             else if (kind < 99) Ledger.readAll(scope, "slate", "slate", world.slates);
@@ -66,6 +67,16 @@ final class Slates {
         tx.setLong(slate.ref(), BALANCE, slate.getLong(BALANCE) + amount);
         tx.setRef(slate.ref(), 0, tx.create(Draft.of().longs(c.id).immutable()));
         tx.setBytes(slate.ref(), 0, Long.toString(c.id).getBytes());
+    }
+
+    /** It may lack adds, but those that it has keep their bounds, and a field that is only set is as in any read. */
+    private static void estimate(World world, Scope scope, int vessel) {
+        Call c = new Call("booking", "estimate").with("for", "D84");
+        c.run(() -> Program.heap.await(scope.async().estimate(world.vessels.get(vessel), ReadPath.NONE)), seen -> {
+            c.reads("licence" + vessel, seen.getLong(Bookings.LICENCE));
+            long booked = seen.getLong(Bookings.BOOKED), fuel = seen.getLong(Bookings.FUEL);
+            Call.require(booked >= 0 && booked <= Bookings.MOST_BOOKED && Math.abs(fuel) <= Bookings.MOST_FUEL, "D84", "an estimate has " + booked + " slots and " + fuel + " fuel");
+        });
     }
 
     /** One of {@link Bulk}'s registers, whose map may have an index. */
