@@ -52,7 +52,7 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | [Leases of messages](message-leases.md) | Keep a message in its channel until it is acknowledged, which a commit can do | Three kills of a worker lost 32 of 10,000 jobs, and three open bugs had proofs that the old contract could not be kept |
 | [Watches](watches.md) | Run a read-only transaction again when its read set changes, and let leaders forget | A plain read of a key could show half of a transaction, and every lost message is mended by repeating one |
 | [Receiving in a transaction](receiving-in-a-transaction.md) | A body blocks for its message, or acknowledges a lease | Five rules for whether a future's value was seen each lost a message or refused a commit |
-| [Peek and expect](peek-and-expect.md) | Read without validating, and guard without reading | Choosing among 20 voyages is 13 times as fast, and the optimiser commits |
+| [Peek and expect](peek-and-expect.md) | Read without validating, and guard without reading | Choosing among 20 voyages is 13 times as fast, and twice that again by estimates. The optimiser commits |
 
 ## Replication and storage
 

@@ -29,7 +29,7 @@
 
 The aim was that the others' p99 rises by under a fifth. It changed by -3%, +29% and +62%, so **that is missed in two runs of three.** Each figure rests on the slowest 60 of 6,000 calls, and the cause was not traced.
 
-Choosing still takes 50 requests, of which 20 are the peeks and 14.5 the replan. The rest was not counted. The likely cause is that a peek of a whole voyage waits for the adds in progress, and holds back new ones (X10), and that every caller chooses the same emptiest voyages. A read of the last committed value, which waits for nothing, would need a new kind of frame.
+Choosing still took 50 requests, until [estimates](#estimates).
 
 ## Two small changes to the indexed replan
 
@@ -50,3 +50,37 @@ The first change saves half a request, and **its gain in commits is within the n
 ## What the simulator catches
 
 It catches `mismatch-believed` at seed 5, and `expectation-not-checked` at seed 24. A third bug left out the guards of a key's look-up, so that the key could change just before the commit. **It survived 300 seeds,** until the simulator was given [runs that expect all the time](cheaper-indexes.md#what-the-simulator-catches).
+
+## Estimates
+
+Once the indexed replan took 5 requests, choosing should have taken 25. These are its requests for each commit, counted by class and outcome (`3c644e0b` has the counter), on four cores of a shared Xeon.
+
+| | 256 callers | 1,024 |
+|---|--:|--:|
+| peeks that were answered | 21.1 | 28.3 |
+| peeks that met pending adds | 4.8 | 19.7 |
+| claims, and their withdrawals | 0.6 | 8.1 |
+| look-ups, of which a second attempt makes many | 1.5 | 8.5 |
+| prepares, decisions and aborts | 3.9 | 5.6 |
+| all | 31.9 | 71.6 |
+
+A peek waits for a voyage's pending adds. After three tries it claims the voyage, that turns adders down, and each of those peeks at its twenty again.
+
+| option | |
+|---|---|
+| No peek ever waits for adds | A program with no rival could commit an add, peek, expect what it saw, and fail, since a decision reaches a participant after the caller has been answered. Not built |
+| Wait only for the adds that the first try met | It keeps a program's own adds in sight, but is not linearizable either, and most of the repeated tries stay. Not built |
+| A peek never claims | It could starve at a busy counter. Not built |
+| **The caller says that it can do without the latest adds** | `estimateAll`. It is a flag of `FOLLOW`, which the release ignores, so it needs no upgrade. A logged read ignores it too, since members must agree |
+
+`./driftwood planning --node-cores 0-7 --planner-cores 8-15 --jobs indexed,choosing --callers 256,1024 --warm-up 13 --seconds 4`, three runs of each in turn on an EPYC, with data in memory and bookings on its other half. Its host took time in the first two pairs. Every audit passed.
+
+| | exact peeks (`2ded6fbb`) | estimates (`a49eb6df`) |
+|---|---|---|
+| 256 callers: thousands of commits a second | 15.1, 17.0, 18.1 | 22.2, 23.9, 27.9 |
+| 1,024 callers | 16.3, 16.5, 18.1 | 34.3, 34.0, 39.2 |
+| requests for each | 53 | 25 |
+| p99, ms | 293, 269, 245 | 98, 124, 91 |
+| `indexed` in the same run | 39.2, 40.5, 44.9 | 39.8, 43.3, 43.6 |
+
+**It is a weaker read,** and Valkey's script sees exact counts. The bench checks 50 choices one at a time, and now waits before each until the last booking has arrived. The simulator checks only that an estimate is within its bounds. `HotObjectTest` checks that it never waits or goes back, and Python does not have the call.

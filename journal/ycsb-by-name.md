@@ -34,3 +34,30 @@ Sixty-four threads that each wait for their answer do 64 calls in one latency. T
 - **An update takes about 1.2 ms,** going by A's mean of 0.79. It waits for a sync on two nodes, which here share one disk. Even if reads took no time, A could not pass 110,000.
 
 More callers hide the syncs, as the last rows show. Not tried: a follower that answers a term check without waking its loop, leases in place of term checks, which would need clocks, and a scope's close that does not wake the client's loop.
+
+## Where a read's time goes
+
+Workload C, with four cores of a shared Xeon for the servers and four for YCSB. Medians of four turns of a second, and Hazelcast ran afterwards.
+
+| | thousands a second | the client's cores | the servers' |
+|---|--:|--:|--:|
+| Driftwood, 512 threads | 172 | 3.9 | 1.5 |
+| Hazelcast, 512 | 156 | 3.2 | 1.6 |
+| Driftwood, 64 | 141 | 3.6 | 2.1 |
+| Hazelcast, 64 | 97 | 2.1 | 1.5 |
+
+**The client is the limit, and the nodes are mostly idle.** In a profile with 512 threads, parking and unparking were 47% of Driftwood's client, and 49% of Hazelcast's. Decoding the row was 13%, and the loops' own work 18%.
+Twice Hazelcast's rate on full cores leaves a call half of Hazelcast's time, and a thread's sleep alone takes that. So no client whose platform threads sleep once a call can reach it there. Under the profiler Hazelcast was ahead, with 119,000 against 97,000.
+
+These were switches in one process (`3c644e0b`, removed by the next commit):
+
+| thousands a second | 64 threads | 512 |
+|---|--:|--:|
+| as it is | 141 | 172 |
+| a tree of waiters for each loop, where only the first has one | 139 | 179 |
+| yield up to 3 times before parking | 108 | 196 |
+| up to 16 times | 107 | 187 |
+| no linger | 132 | 169 |
+| the trees, 3 yields and no linger | 84 | 129 |
+
+The trees only move the cost to other threads. Yielding pays only where an answer comes within a round of the run queue, and a rule for that would be fitted to this benchmark. None was kept. Workloads that write were not profiled.
