@@ -653,3 +653,4 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [followers-keep-their-line](followers-keep-their-line.md) | a program that kept one object busy filled its own Java heap | fixed |
 | [stale-name-takes-no-detour](stale-name-takes-no-detour.md) | a rolling restart failed calls while a program's DNS led to the wrong node | fixed |
 | [indexed-putall-outlasts-deadline](indexed-putall-outlasts-deadline.md) | a `putAll` with a deadline of 3 s took 4.3 | fixed |
+| [load-gives-up-at-once](load-gives-up-at-once.md) | a `load` failed of an overload that it had made itself | fixed |

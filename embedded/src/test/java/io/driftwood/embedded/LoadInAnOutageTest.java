@@ -1,12 +1,15 @@
 package io.driftwood.embedded;
 
+import static java.util.stream.Collectors.toMap;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.client.CallListener;
 import io.driftwood.client.ConflictException;
 import io.driftwood.client.Driftwood;
+import io.driftwood.client.OverloadedException;
 import io.driftwood.client.RefusedException;
 import io.driftwood.client.collections.HeapSortedMap;
 import io.driftwood.client.collections.Index;
@@ -15,7 +18,9 @@ import io.driftwood.client.typed.Schema;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -75,5 +80,30 @@ class LoadInAnOutageTest {
             assertEquals(4, map.load(rows.entrySet().stream(), _ -> {}));
             assertTrue(calls.get() > 1);
         }
+    }
+
+    /** An overload refuses at once, so with no rest the halves are all used up before anything can have drained. */
+    @Test
+    void aLoadOutlastsABriefOverload() {
+        try (EmbeddedCluster own = EmbeddedCluster.start()) {
+            Driftwood heap = own.connect();
+            Index<Fixed, Integer> index = Index.of("number", Integer.class, Fixed::number);
+            var map = HeapSortedMap.create(Schema.declare(heap, Fixed.class), Integer.class, Fixed.class, index);
+            Map<Integer, Fixed> rows = IntStream.range(0, 16).boxed().collect(toMap(key -> key, Fixed::new));
+            map.load(rows.entrySet().stream(), _ -> {});
+            AtomicReference<Long> sinceNs = new AtomicReference<>();
+            Fixed.onAccess = () -> {
+                if (heap.mayBlock()) return;
+                sinceNs.compareAndSet(null, System.nanoTime());
+                if (System.nanoTime() - sinceNs.get() < 500_000_000) throw new OverloadedException("for a moment");
+            };
+            assertEquals(16, map.load(rows.entrySet().stream(), _ -> {}));
+            assertNotNull(sinceNs.get());
+        }
+    }
+
+    @AfterEach
+    void leaveAccessorsAlone() {
+        Fixed.onAccess = () -> {};
     }
 }

@@ -46,6 +46,9 @@ final class MapLoader<V> {
     /** Their keys lie all over each index, so a larger chunk would meet every other. */
     private static final int MAX_INDEXED_CHUNK_ENTRIES = 96;
 
+    /** An overload refuses at once, so each half would be refused too before anything had drained. */
+    private static final Duration OVERLOAD_REST = Duration.ofMillis(200);
+
     private static final int LANES = 16;
     private static final Duration PROGRESS_PERIOD = Duration.ofMillis(250);
     private static final int ENTRIES_BETWEEN_REPORTS = 4096;
@@ -233,7 +236,8 @@ final class MapLoader<V> {
                         return save(chunk, true);
                     if (writes.size() == 1 || !mayDoInHalves(thrown, attempts.get() > 1)) return failedFuture(thrown);
                     int half = writes.size() / 2;
-                    return save(new Chunk<>(writes.subList(0, half), 0))
+                    return (thrown instanceof OverloadedException ? heap.after(OVERLOAD_REST) : Pace.DONE)
+                            .thenCompose(rested -> save(new Chunk<>(writes.subList(0, half), 0)))
                             .thenCompose(done -> save(new Chunk<>(writes.subList(half, writes.size()), chunk.repeats)));
                 });
     }
