@@ -20,8 +20,21 @@ public final class Throttle {
         return clock.reached(freeAtNs);
     }
 
+    /** The same, for work that goes before the rest. It may run a little ahead of the rate, and so leaves them only what it does not use. */
+    public boolean allowsFirst() {
+        return clock.reached(freeAtNs - SLACK_NS);
+    }
+
     public void spend(int bytes) {
-        long fromNs = Math.clamp(freeAtNs, clock.nowNs() - SLACK_NS, clock.nowNs());
+        spend(bytes, clock.nowNs());
+    }
+
+    public void spendFirst(int bytes) {
+        spend(bytes, clock.nowNs() + SLACK_NS);
+    }
+
+    private void spend(int bytes, long latestNs) {
+        long fromNs = Math.clamp(freeAtNs, clock.nowNs() - SLACK_NS, latestNs);
         freeAtNs = fromNs + TimeUnit.SECONDS.toNanos(bytes) / bytesPerSecond;
     }
 }

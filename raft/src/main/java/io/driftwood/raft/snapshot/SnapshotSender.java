@@ -16,7 +16,8 @@ import java.util.Objects;
 
 /**
  * InstallSnapshot, on the leader (thesis 5.1). Unlike the thesis it keeps a window of chunks in flight, which it sends
- * again after a heartbeat of silence, and it shares a rate with the node's other transfers.
+ * again after a heartbeat of silence, and it shares a rate with the node's other transfers. It goes before learners'
+ * backlogs, since its member is sent no log meanwhile, and falls further behind.
  */
 public final class SnapshotSender {
     /** How many chunks may be unacknowledged. */
@@ -24,6 +25,9 @@ public final class SnapshotSender {
 
     /** And how many bytes, but for one chunk more. A chunk may be megabytes long, and both ends hold the window. */
     private static final int WINDOW_BYTES = 1 << 20;
+
+    /** A busy leader has few turns. With one chunk in each, a copy would go at a tenth of its pace. */
+    private static final int MAX_CHUNKS_PER_TURN = 16;
 
     /** How long either end waits for the other. */
     public static final int PATIENCE_ELECTIONS = 20;
@@ -90,14 +94,20 @@ public final class SnapshotSender {
         return clock.silenceNs(progressNs) > clock.electionNs();
     }
 
-    /** Sends a chunk if it can, and says whether it did. */
+    /** Sends what chunks it can, and says whether there were any. */
     public boolean advance() {
         if (sender.isBusy(to)) return false;
         if (clock.isTick() && clock.nowNs() - Math.max(progressNs, resentNs) >= clock.heartbeatNs()) {
             resentNs = clock.nowNs();
             for (InstallSnapshotMessage chunk : window) sender.send(to, chunk);
         }
-        if (state != State.READING || window.size() >= WINDOW || windowBytes >= WINDOW_BYTES || !throttle.allows())
+        int sent = 0;
+        while (sent < MAX_CHUNKS_PER_TURN && !sender.isBusy(to) && sendChunk()) sent++;
+        return sent > 0;
+    }
+
+    private boolean sendChunk() {
+        if (state != State.READING || window.size() >= WINDOW || windowBytes >= WINDOW_BYTES || !throttle.allowsFirst())
             return false;
         Packed chunk = reader.pollPacked();
         String damage = reader.damage();
@@ -117,7 +127,7 @@ public final class SnapshotSender {
         var chunk = new InstallSnapshotMessage(transfer, nextNumber++, isLast, unpackedBytes, bytes);
         window.addLast(chunk);
         windowBytes += unpackedBytes;
-        throttle.spend(unpackedBytes);
+        throttle.spendFirst(unpackedBytes);
         sender.send(to, chunk);
     }
 
