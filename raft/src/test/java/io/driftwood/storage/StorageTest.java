@@ -154,6 +154,21 @@ class StorageTest {
     }
 
     @Test
+    void groupsThatCheckpointInTurnShareOneSpareFile() {
+        for (int round = 0; round < 30; round++) {
+            rig.append(1 + round % 3, 1);
+            rig.checkpoint(1 + round % 3, 100);
+        }
+        assertEquals(
+                4,
+                rig.disk.list().stream()
+                        .filter(file -> file.startsWith("checkpoint-"))
+                        .count(),
+                () -> rig.disk.list().toString());
+        rig.restart(_ -> {}).checkRecovered();
+    }
+
+    @Test
     void namesTheGroupThatHoldsUpTrimming() {
         RecoveredEntry held = rig.append(1, 1).getFirst();
         rig.append(2, 100);

@@ -20,6 +20,8 @@ import io.driftwood.storage.Storage;
 import io.driftwood.storage.StorageSettings;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SnapshotSenderTest {
     private final SteppedLoop loop = new SteppedLoop(0);
@@ -53,20 +55,40 @@ class SnapshotSenderTest {
         }
     }
 
-    @Test
-    void largeChunksFillTheWindowByTheirBytes() {
+    private SnapshotSender send(int chunks, int chunkBytes, Throttle throttle) {
         CheckpointWriter writer = log.beginCheckpoint(new LogPosition(5, 1, Configuration.NONE));
-        for (int i = 0; i < 10; i++) writer.write(new byte[600_000], 0, 600_000);
+        for (int i = 0; i < chunks; i++) writer.write(new byte[chunkBytes], 0, chunkBytes);
         writer.finish(made -> log.resetTo(Objects.requireNonNull(made)));
         loop.run(1_000_000_000, clock::look);
-
-        long transfer = clock.nowNs();
         var member = new MemberSender(new RaftSender(_ -> link), 1, log, new Identity(1, 1));
-        var sender = new SnapshotSender(log, member, clock, new Throttle(clock, Long.MAX_VALUE), new Identity(2, 2), 0);
+        return new SnapshotSender(log, member, clock, throttle, new Identity(2, 2), 0);
+    }
+
+    @Test
+    void largeChunksFillTheWindowByTheirBytes() {
+        SnapshotSender sender = send(10, 600_000, new Throttle(clock, Long.MAX_VALUE));
+        long transfer = clock.nowNs();
         loop.run(1_000_000_000, sender::advance);
         assertEquals(3, link.frames, "its position, and two chunks");
         sender.acknowledged(new InstallSnapshotAckMessage(transfer, 2));
         loop.run(1_000_000_000, sender::advance);
         assertEquals(4, link.frames);
+    }
+
+    /** The pace is ten chunks for each turn. A learner's backlog comes earlier in the turn, and would take it all. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void itKeepsItsPaceInLongTurns(boolean hasRival) {
+        var throttle = new Throttle(clock, 5_000_000);
+        SnapshotSender sender = send(2000, 1000, throttle);
+        long transfer = clock.nowNs();
+        for (int turn = 0; turn < 100; turn++) {
+            loop.run(2_000_000, clock::look);
+            clock.look();
+            while (hasRival && throttle.allows()) throttle.spend(100);
+            sender.advance();
+            sender.acknowledged(new InstallSnapshotAckMessage(transfer, link.frames));
+        }
+        assertEquals(1000, link.frames, 50);
     }
 }
