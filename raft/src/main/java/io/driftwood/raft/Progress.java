@@ -284,11 +284,11 @@ final class Progress {
 
     /**
      * Nobody waits for a learner, but what it is sent goes through its node's shared log, ahead of other groups' syncs.
-     * So it gets the log twice as fast as that grows, and more of its backlog at a third of the pace of a snapshot.
+     * So it gets the log as fast as that grows, and its backlog at a third of the pace of a snapshot.
      */
     private boolean mayCatchUp() {
         // All of the growth counts, however large its steps. What did not could outrun the pace.
-        earnedBytes += 2 * log.bytes(Math.max(earnedIndex, sentIndex()), log.lastIndex());
+        earnedBytes += log.bytes(Math.max(earnedIndex, sentIndex()), log.lastIndex());
         earnedBytes = Math.min(earnedBytes, log.bytes(sentIndex(), log.lastIndex()));
         earnedIndex = log.lastIndex();
         return earnedBytes > 0 || context.catchUp().allows();

@@ -37,12 +37,11 @@ class RepairPaceTest {
         });
     }
 
-    /** Replaces a member after ten seconds of log, and expects the backlog to go as fast as it came, plus a third of the pace of a copy. */
+    /** Replaces a member after ten seconds of log, and expects the backlog to go at a third of the pace of a copy. */
     private static void assertBacklogIsPaced(long copyBytesPerSecond) {
         Cluster cluster = cluster(copyBytesPerSecond, NO_CHECKPOINTS);
         cluster.run(10_000);
-        double backlogBytes = cluster.node(1).storage().writtenBytes();
-        double expectedMs = 1000 * backlogBytes / (backlogBytes / 10 + copyBytesPerSecond / 3.0);
+        double expectedMs = 1000.0 * cluster.node(1).storage().writtenBytes() / (copyBytesPerSecond / 3.0);
         long before = cluster.history.acknowledged;
         cluster.place(0, 1, 2, 4);
         long ms = catchUpMs(cluster, 4);
