@@ -74,7 +74,7 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | [The bytes that a replan writes](disk-bytes.md) | Pack zeros away, wait for a full block, and force fewer checkpoints | 0.54 to 0.65 of the bytes; packing is nine times as fast as LZ4, and smaller |
 | [Why four nodes stall on one disk](unwritten-segments.md) | New segments are still filled with zeros | `fallocate` saved two fifths of the bytes, and no stall: the host takes 450 MB/s of new blocks |
 | [A restart at 70% of the peak](restart-at-the-peak.md) | Each node still leads one shard | One survivor does 140% of its peak, so p99 stays over 20 ms |
-| [How much of the disk a node goes round](disk-footprint.md) | A small idle group lets go of old segments early | 12 GB for 16, and a sixth fewer bytes |
+| [How much of the disk a node goes round](disk-footprint.md) | A small idle group lets go of old segments early, and a checkpoint is due when the log equals the state | 7 GB for 16, with no stall in fifteen runs, but no faster on a sound disk |
 | [The highest rate](highest-rate.md) | Report a fixed rate, since the search is too noisy | 240,000 a second at a p99 of 8 to 11 ms |
 | [Which replans are slow](slow-replans.md) | Change nothing, since no remedy was timed well enough | Most meet a mark and a checkpoint together, or a stalled disk |
 | [Targets and figures](targets-and-figures.md) | Judge every system by its best step of 4 s | 1.4 times Valkey, where the aim was 2. Only the target for memory is met |

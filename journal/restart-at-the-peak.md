@@ -1,6 +1,6 @@
 # A restart at 70% of the peak
 
-**Decision.** Each node still leads one shard, so **the aim of a p99 under 20 ms from 2 s after a kill is missed.** One survivor leads two shards until the restarted node takes its own back, and that takes 12 s or more.
+**Decision.** Each node still leads one shard, so **the aim of a p99 under 20 ms from 2 s after a kill is missed.** One survivor leads two shards until the restarted node takes its own back, and that takes about half a minute.
 
 **How we knew.** The [probes](time-on-eight-cores.md), at `90e1f76c` and 210,000 replans a second, with `--kill-at 2 --restart-at 6`. One run was on disk and one in memory.
 
@@ -40,8 +40,35 @@ twice as fast as it grew, so as to catch up in no longer than it had been away.
 
 So no gain was shown, and harm is not ruled out. The misses were not traced. Both runs had stalls of the disk, which the restarted node's writes add to. In both, that node stayed 650 to 780 MB behind for 10 s or more.
 
+## With more frequent checkpoints
+
+[A checkpoint when the log equals the state](disk-footprint.md#a-checkpoint-when-the-log-equals-the-state) shortened the replay. But the leaders have then mostly trimmed their logs by the time that the node is back, and send it copies.
+In six runs at 200,000 those came 2.5 to 16 s after it became a learner, and in three of them one shard still had two voters when the run ended, 24 s or more after that.
+
+Two causes were found by reading. A copy went at one chunk a turn, and the survivor that leads two has few turns. And a learner that was earlier in the turn could take all of the node's rate, while the one that waited for its copy fell further behind.
+`7356a5d5` sends up to 16 chunks a turn, ahead of backlogs. It was not run in turn with the code before it. Beside it, `ca5873c0` tried again to send a learner the log twice as fast as it grows. Three runs of each in turn, on a quiet EPYC:
+
+```sh
+./driftwood bench --plain --node-cores 0-7 --planner-cores 8-15 --rate 200000 --warm-up 20 --seconds 32 --kill-at 2 --restart-at 6
+```
+
+| | `7356a5d5` | and twice as fast |
+|---|---|---|
+| from becoming a learner until its last copy is installed, s | 4.4, 2.7, 3.8 | 4.0, 3.6, 3.8 |
+| until it votes in all three shards | 26, 24, 25 | 28, 24, 25 |
+| p99 in the second of the kill, ms | 408, 589, 318 | 298, 153, 212 |
+| of the 28 seconds from 2 s after the kill, those with a p99 over 20 ms | 19, 17, 11 | 9, 1, 9 |
+| the worst of them, ms | 229, 767, 58 | 40, 22, 42 |
+| calls missed | none | none |
+
+**The second column looks better, and was taken out.** It is just as much better in the seconds before the restart, when the two builds do the same. So runs differ that much by themselves, or by their order, and the gain in
+[the earlier table](disk-footprint.md#a-checkpoint-when-the-log-equals-the-state) may be partly of that kind. The node votes no sooner, which was the purpose. **My guess that the pace of sending held it back was wrong.**
+
+Collection held a turn for at most 5.7 ms in these eighteen runs, twice over 5, and once in processor time. The 42 and 47 ms of [an overload from cold](scanning-off-the-loop.md#an-overload-from-cold) did not show, and remain untraced.
+
 ## What is left
 
-- The three followers replay one after another, each reading through the others' records, and the shard that the node should lead is not first.
-- The lead comes back to a JVM that has never served a read, which costs [a second](repair-under-load.md#one-node-killed-and-restarted) with a p99 of 250 ms or more, and may come while the other two still fill the JIT's core.
-- More frequent checkpoints would shorten the replay, and [may spare the disk's stalls](unwritten-segments.md#not-built).
+- The node takes 20 s from its last copy to its vote, however fast it is sent the log. By elimination that is its own reading back and applying, which were not profiled. Its three followers each read through the others' records,
+  and share one core with the JIT and their own checkpoints, while the loop's core has little to do.
+- The lead comes back to a JVM that has never served a read, which costs [a second](repair-under-load.md#one-node-killed-and-restarted) or two. Most of the runs above ended before that. In one that did not, two seconds had a p99 of about 300 ms.
+- The survivor that leads two still marks and checkpoints at the usual pace. To [halve the checkpoint's](disk-footprint.md#the-leaders-own-checkpoint) changed nothing that showed. The mark's was not tried.

@@ -47,7 +47,7 @@ It is worth trying again on a disk that does limit bytes, as those of clouds do.
 
 | | |
 |---|---|
-| A checkpoint when the log equals the state, and not at three times that | By arithmetic the four nodes would go round 5 GB and not 12, and a restart would replay a third as much. But checkpoints would take three times their 3% of a loop, and [lengthen turns](time-on-eight-cores.md#what-stands-in-the-way) all the time. It was not run |
+| A checkpoint when the log equals the state, and not at three times that | By arithmetic the four nodes would go round 5 GB and not 12, and a restart would replay a third as much. But checkpoints would take three times their 3% of a loop, and [lengthen turns](time-on-eight-cores.md#what-stands-in-the-way) all the time. It was [built later](disk-footprint.md#a-checkpoint-when-the-log-equals-the-state), and came to 7 GB |
 | One `io_submit` for a batch and the last one's record | It saved 5 µs of 36 in the runs above, which is under 1% of a loop |
 | A compressor | [Deflate](disk-bytes.md#smaller-entries) would save a sixth, for 40 µs a replan, and LZ4 nothing |
 
