@@ -52,7 +52,7 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | [Leases of messages](message-leases.md) | Keep a message in its channel until it is acknowledged, which a commit can do | Three kills of a worker lost 32 of 10,000 jobs, and three open bugs had proofs that the old contract could not be kept |
 | [Watches](watches.md) | Run a read-only transaction again when its read set changes, and let leaders forget | A plain read of a key could show half of a transaction, and every lost message is mended by repeating one |
 | [Receiving in a transaction](receiving-in-a-transaction.md) | A body blocks for its message, or acknowledges a lease | Five rules for whether a future's value was seen each lost a message or refused a commit |
-| [Peek and expect](peek-and-expect.md) | Read without validating, and guard without reading | Choosing among 20 voyages is 13 times as fast, and the optimiser commits |
+| [Peek and expect](peek-and-expect.md) | Read without validating, and guard without reading | Choosing among 20 voyages is 13 times as fast, and twice that again by estimates. The optimiser commits |
 
 ## Replication and storage
 
@@ -74,7 +74,7 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | [The bytes that a replan writes](disk-bytes.md) | Pack zeros away, wait for a full block, and force fewer checkpoints | 0.54 to 0.65 of the bytes; packing is nine times as fast as LZ4, and smaller |
 | [Why four nodes stall on one disk](unwritten-segments.md) | New segments are still filled with zeros | `fallocate` saved two fifths of the bytes, and no stall: the host takes 450 MB/s of new blocks |
 | [A restart at 70% of the peak](restart-at-the-peak.md) | Each node still leads one shard | One survivor does 140% of its peak, so p99 stays over 20 ms |
-| [How much of the disk a node goes round](disk-footprint.md) | A small idle group lets go of old segments early | 12 GB for 16, and a sixth fewer bytes |
+| [How much of the disk a node goes round](disk-footprint.md) | A small idle group lets go of old segments early, and a checkpoint is due when the log equals the state | 7 GB for 16, with no stall in fifteen runs, but no faster on a sound disk |
 | [The highest rate](highest-rate.md) | Report a fixed rate, since the search is too noisy | 240,000 a second at a p99 of 8 to 11 ms |
 | [Which replans are slow](slow-replans.md) | Change nothing, since no remedy was timed well enough | Most meet a mark and a checkpoint together, or a stalled disk |
 | [Targets and figures](targets-and-figures.md) | Judge every system by its best step of 4 s | 1.4 times Valkey, where the aim was 2. Only the target for memory is met |
@@ -156,7 +156,7 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | [A cluster inside a test](embedded-cluster.md) | Production nodes as threads of the program's JVM, with no options | Ready in 1.8 s from cold |
 | [Shading the released jars](shading.md) | Netty, MicroRaft and Agrona go inside our jars, under other names | The client failed at start under Spring Boot 3.5 and 4.0.0 |
 | [A starter for Spring Boot](spring-starter.md) | One jar for both Boots; a listener for metrics; no fallback on an embedded cluster | A program with no listener pays one test of a field |
-| [A new user's trial](new-user-trial.md) | Refuse a wrong type when a collection is opened; look at a key again after a distant read | A box office, written from the documents alone, passed every audit; a second type spoiled a map for all its readers |
+| [A new user's trial](new-user-trial.md) | Refuse a wrong type when a collection is opened; look at a key again after a distant read | A box office, written from the documents alone, passed every audit; a second type spoiled a map for all its readers. In a planning service, an import left plans booking stale voyages |
 | [A shorter manual](short-manual.md) | Say what a job needs, once, and leave a rare case to its error | The manual had 45,800 words, and the changelog 8,800 |
 | [Building a plan](building-a-plan.md) | Reserve references ahead | Two rounds in place of three, and a p50 lower by 0.5 to 2 ms |
 | [Threads or futures](planner-threads.md) | The planner uses futures, on the client's loop | 1.6 to 1.8 times the replans for the CPU |
