@@ -23,6 +23,9 @@ public final class Migrator {
     /** Looks at a move overlap, or on a slow network its end would be noticed up to a round trip late. */
     private static final int LOOKS_AT_ONCE = 3;
 
+    /** So the end of a move is noticed late by at most this part of the time that it took (journal/full-mix.md). */
+    private static final int GAPS_IN_A_WAIT = 4;
+
     private static final long FOR_EVER_NS = Long.MAX_VALUE / 4;
     private static final CallFailure OVER = CallFailure.refused("the move is over");
 
@@ -123,7 +126,8 @@ public final class Migrator {
             // From one look to the next, so that a slow answer is not followed by a pause as well.
             long delayNs = Math.max(0, lookedNs + gapNs - loop.now());
             lookedNs = loop.now() + delayNs;
-            gapNs = Math.min(2 * gapNs, Dispatcher.pauseNs(loop.now() - startNs, MAX_POLL_NS));
+            long longestNs = Dispatcher.pauseNs(loop.now() - startNs, MAX_POLL_NS);
+            gapNs = Math.clamp((lookedNs - startNs) / GAPS_IN_A_WAIT, MS, longestNs);
             ObjectProbe probe = new ObjectProbe(home, source) {
                 @Override
                 void found(Presence presence, long next, Reader rest) {
