@@ -147,6 +147,7 @@ final class ReplanRunner {
         Consumer<FreightPlanner.Replan> note = replan -> {
             if (trace != null) recorder.profile.add(trace, System.nanoTime(), heap()::nodeOf);
             recorder.tally.acknowledged(replan.won(), dueNs);
+ if (migrates && replan.won()) io.driftwood.client.Probe.at(7, recorder.tag, dueNs); else if (plan / ring.of() % 19 == 0) io.driftwood.client.Probe.at(6, recorder.tag, dueNs);
             if (migrates && replan.won()) recorder.tally.count(Count.MIGRATED);
             else if (migrates) migrationsOwed.incrementAndGet();
         };
@@ -216,8 +217,9 @@ final class ReplanRunner {
 
     private CompletableFuture<Void> handOff(TypedScope scope, long order, long plan, Recorder recorder, long dueNs) {
         long theirDueNs = ring.nextSharesClock() ? dueNs : nextClock.toTheirs(dueNs);
+        io.driftwood.client.Probe.at(1, plan, dueNs); io.driftwood.client.Probe.at(12, plan, recorder.tag);
         return planner.proposeAsync(
-                        scope, order, plan, recorder.tag, theirDueNs, (tx, made) -> tx.send(ring.nextHandOffs(), made))
+                        scope, order, plan, recorder.tag, theirDueNs, (tx, made) -> { io.driftwood.client.Probe.at(2, plan, ring.nextHandOffs().homeShard()); tx.send(ring.nextHandOffs(), made); }).whenComplete((_, _) -> io.driftwood.client.Probe.at(3, plan, 0))
                 .handle((_, failure) -> failure == null ? null : unlessUnknown(failure));
     }
 
@@ -257,7 +259,9 @@ final class ReplanRunner {
             return;
         }
         Recorder recorder = recorder(proposal.tag());
+        io.driftwood.client.Probe.at(4, proposal.plan(), 0);
         Consumer<Boolean> note = won -> {
+ io.driftwood.client.Probe.at(5, proposal.plan(), won ? 1 : 0);
             recorder.tally.acknowledged(won, proposal.startNs());
             recorder.tally.count(Count.HANDED_OFF);
         };

@@ -113,6 +113,7 @@ final class ChannelReceiver {
     }
 
     void woken() {
+ io.driftwood.client.Probe.at(10, 0, 0);
         seemsEmpty = false;
         advance();
     }
@@ -272,6 +273,7 @@ final class ChannelReceiver {
         protected void onReply(Reader in) {
             boolean isLong = in.remaining() > LONG_ANSWER_BYTES;
             List<HeldMessage> messages = in.list(each -> HeldMessage.read(terms, each));
+            io.driftwood.client.Probe.at(9, messages.size(), calls);
             // A release that was sent before this request has been turned down, and is to be sent again.
             if (table.held.isGivingBackTo(terms.channel())) releasing();
             ended();
