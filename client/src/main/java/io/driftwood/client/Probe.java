@@ -14,6 +14,7 @@ public final class Probe {
             return f.map(FileChannel.MapMode.READ_WRITE, 0, 200 << 20).order(ByteOrder.LITTLE_ENDIAN).asLongBuffer();
         } catch (java.io.IOException e) { throw new RuntimeException(e); }
     }
+    public static int variant() { return (int) (System.nanoTime() / 230_000_000 % 5); }
     public static synchronized void at(int kind, long id, long extra) {
         if (B != null && B.remaining() > 4) B.put(kind).put(id).put(extra).put(System.nanoTime());
     }

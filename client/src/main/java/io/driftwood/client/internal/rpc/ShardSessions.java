@@ -190,6 +190,7 @@ public final class ShardSessions {
     }
 
     public void flush() {
+        io.driftwood.client.Probe.at(13, inFlight.lingerNs(1), loop.now() - turnBeganNs);
         limitNewWork(loop.now() - turnBeganNs);
         hasWorkLeft = false;
         inTurn = false;
