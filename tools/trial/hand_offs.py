@@ -18,7 +18,7 @@ for h in H.values():
 print('variant p99 | plain p50/99, hand-off p50/80, migration p50 | % of tail | start,read,commit,receive,publish: all; tail | turns/s, linger, leases, empty')
 tot=lambda h:h[5][0]-h[1][1]
 for tag,every in sorted(tags.items()):
-    if tag%2==0 or len(every)<15000: continue
+    if tag%2==0 or len(every)<40000: continue
     t0=min(h[1][0] for h in every);t1=max(h[1][0] for h in every)
     W=C.defaultdict(list)
     for e in ev:
@@ -34,4 +34,9 @@ for tag,every in sorted(tags.items()):
             o+=';'.join(' '.join('%.2f'%(sum(f(h) for h in g)/len(g)/1e6) for f in(lambda h:h[1][0]-h[1][1],lambda h:h[2][0]-h[1][0],lambda h:h[3][0]-h[2][0],lambda h:h[4][0]-h[3][0],lambda h:h[5][0]-h[4][0])) for g in(hs,sl or hs))
         T=W[v,13];o+='|%d %.2f'%(len(T)/6/((t1-t0)/1e9/N*200/230),sum(e[1] for e in T)/len(T)/1e6)
         if hs: o+=' %.1f %.1f'%(len(W[v,9])/len(hs),sum(e[1]==0 for e in W[v,9])/len(hs))
+        if v==0:
+            rest=pl*19+mg
+            noreceive=lambda h:tot(h)-max(0,h[4][0]-h[3][0])
+            early=lambda h:0 if h[5][1] else max(0,h[5][0]-h[4][0]-(h[2][0]-h[1][0]))
+            o+='\n lost %d%%; p99 if no receive, losers read, both: '%(100*sum(1-h[5][1] for h in hs)/len(hs))+' '.join('%.1f'%q(rest+[f(h) for h in hs],.99) for f in(noreceive,lambda h:tot(h)-early(h),lambda h:noreceive(h)-early(h)))
         print(o)

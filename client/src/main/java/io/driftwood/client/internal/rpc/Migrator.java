@@ -127,7 +127,7 @@ public final class Migrator {
             long delayNs = Math.max(0, lookedNs + gapNs - loop.now());
             lookedNs = loop.now() + delayNs;
             long longestNs = Dispatcher.pauseNs(loop.now() - startNs, MAX_POLL_NS);
-            gapNs = Math.clamp((lookedNs - startNs) / GAPS_IN_A_WAIT, MS, longestNs);
+            gapNs = io.driftwood.client.Probe.variant() != 2 ? Math.min(2 * gapNs, longestNs) : Math.min(longestNs, Math.max(MS, (lookedNs - startNs) / GAPS_IN_A_WAIT));
             ObjectProbe probe = new ObjectProbe(home, source) {
                 @Override
                 void found(Presence presence, long next, Reader rest) {

@@ -65,6 +65,8 @@ public final class RequestFrame {
 
     /** X11: whether every one of its reads would take a deposed leader's answer. */
     boolean mayBeStale() {
+        // Unsafe. It shows the most that confirming apart could gain.
+        if (io.driftwood.client.Probe.variant() == 4) return true;
         for (int i = 0; i < requests.size(); i++) if (!requests.get(i).mayBeStale) return false;
         return true;
     }

@@ -68,7 +68,7 @@ final class RequestsInFlight {
         long byCountNs = Math.max(0, (long) loops * count - MIN_TO_LINGER) * LINGER_PER_REQUEST_NS;
         long byTimeNs = (meanRoundTripNs + Math.max(0, meanRoundTripNs - QUEUEING_FROM_NS)) / LINGERS_IN_A_ROUND_TRIP;
         int v = io.driftwood.client.Probe.variant();
- if (v >= 2) byTimeNs = Math.min(byTimeNs, v == 3 ? 250_000 : 500_000);
+ 
         return Math.min(untilNoLocks > 0 ? MAX_LINGER_WITH_LOCKS_NS : MAX_LINGER_NS, Math.min(byCountNs, byTimeNs));
     }
 }
