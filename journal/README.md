@@ -229,6 +229,7 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | [A true comparison](true-comparison.md) | One batching driver for every peer, with Valkey added | We had claimed 2.3 times Redis. We are level with it, and do 0.6 times what Valkey does |
 | [Delivering, or writing first](deliver-or-write-first.md) | The home delivers remote objects, unless the program keeps all its shards busy on a quick network | On a slow network writing first took 58 ms against 42; at 400 simulated nodes it doubled p99 |
 | [Getting the peak rate back](peak-rate.md) | Remove work from the nodes, and make no large arrays under load | Java garbage fell from 57 to 30 MB/s; the rate was not shown to be back |
+| [Why the full mix misses 10 ms sooner](full-mix.md) | Change nothing: a hand-off is two commits in a row, so it takes a quicker commit | They are three quarters of its time. Five variants gained nothing, and two unbuilt designs would gain up to 0.5 ms |
 | [What a replan costs a shard](shard-cost.md) | Trim each object's work, let a mark make up for long turns, and build no young cycles | With no collector at all the median falls by only a quarter; a hand-off takes 1.1 to 1.2 times a replan, from 1.55 |
 | [The benchmark](benchmark.md) | An open loop, in which misses count, audited by sums of fingerprints | The audit takes 64 KB a planner, against 800 MB |
 | [Credit](credit.md) | A leader sizes one window for all its programs, and shares it. It replaces the next row | 24 programs at twice a link's capacity get 97% of it, from 1% |
