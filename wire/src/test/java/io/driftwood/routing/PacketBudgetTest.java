@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** N2: when there is a budget at all. */
@@ -42,6 +43,13 @@ class PacketBudgetTest {
         assertEquals(100 * US, budget.packetNs(nowNs));
         calm(1000);
         assertEquals(0, budget.packetNs(nowNs));
+    }
+
+    @ParameterizedTest(name = "{0} ms")
+    @CsvSource({"10, 250", "32, 250", "64, 500", "128, 1000", "1500, 1000"})
+    void onlyAVeryLongDelayCutsItFurther(int delayMs, int packetUs) {
+        measure(200, (1 + delayMs) * MS, MS);
+        assertEquals(packetUs * US, budget.packetNs(nowNs));
     }
 
     @Test
