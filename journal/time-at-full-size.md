@@ -129,3 +129,8 @@ It too is written first. In the second run the misses were on machines whose hos
 
 It too is written first. **Do the promises hold on 1,000 nodes?** This design has never run on so many. One machine can hold neither their memory nor their million connections, and it can't lose its power.
 Five nodes share each of 200 machines of 4 cores, since the tunnel of one machine can't carry more nodes' packets. They get a light load and its audit, and then torture while machines are paused and lose their power.
+
+### The fifth
+
+It too is written first. The third run's misses came in spells, in each of which one starved machine was swamped by the others' pings. That is mended in the simulator, and slow machines should now lose their leads.
+**Is the whole rate now done at full size, on the code that is to be released?** The machines, steps and faults are the third run's, without the backup, which no machine there can hold.
