@@ -1,5 +1,6 @@
 package io.driftwood.embedded;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toMap;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
@@ -95,7 +96,8 @@ class LoadInAnOutageTest {
             Fixed.onAccess = () -> {
                 if (heap.mayBlock()) return;
                 sinceNs.compareAndSet(null, System.nanoTime());
-                if (System.nanoTime() - sinceNs.get() < 500_000_000) throw new OverloadedException("for a moment");
+                if (System.nanoTime() - requireNonNull(sinceNs.get()) < 500_000_000)
+                    throw new OverloadedException("for a moment");
             };
             assertEquals(16, map.load(rows.entrySet().stream(), _ -> {}));
             assertNotNull(sinceNs.get());
