@@ -644,6 +644,8 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [unasked-shard-hangs-the-mark](unasked-shard-hangs-the-mark.md) | a shard gave a cycle up while only the others were polled, and no cycle ever ended | fixed |
 | [full-link-deposes-coordinator](full-link-deposes-coordinator.md) | a flood of reads from many programs over a narrow link could cost the directory an election | fixed |
 | [lost-zone-keeps-directory-voter](lost-zone-keeps-directory-voter.md) | the directory kept a dead voter for good | fixed |
+| [dead-voter-has-no-spare](dead-voter-has-no-spare.md) | the directory keeps a dead voter if its only spare would give one zone a majority | **open** |
+| [slow-replay](slow-replay.md) | a node that reads its log no faster than it grows never catches up, and may be handed a lead | **open** |
 | [long-dead-node-counts-for-its-zone](long-dead-node-counts-for-its-zone.md) | the directory stays a voter short when a zone has lost its nodes one by one | fixed |
 | [view-hangs-up-on-hints](view-hangs-up-on-hints.md) | a view server that had been slow closed its reader's connection | fixed |
 | [view-disk-stays-small](view-disk-stays-small.md) | a view server that restarted on a nearly full disk had little room for good | fixed |

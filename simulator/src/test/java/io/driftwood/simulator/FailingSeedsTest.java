@@ -18,6 +18,12 @@ class FailingSeedsTest {
         assertPasses(7005571);
     }
 
+    @Test
+    @KnownBug("slow-replay")
+    void aNodeWithASlowDiskCatchesUpUnderLoad() throws InterruptedException {
+        assertPasses(21101114);
+    }
+
     private static void assertPasses(int seed) throws InterruptedException {
         var runner = new SeedRunner(Set.of(Subject.OBJECTS), EnumSet.allOf(FaultKind.class), System.out);
         assertTrue(runner.explore(seed, 1, 1, 1));

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.directory.NodeObservations.Liveness;
+import io.driftwood.testing.KnownBug;
 import io.driftwood.wire.ClusterMap.NodeEntry;
 import io.driftwood.wire.ClusterMap.ShardEntry;
 import io.driftwood.wire.LoneDeaths;
@@ -155,6 +156,17 @@ class ZonePlacementTest {
     @Test
     void soIsAZonesLastNode() {
         assertEquals(5, directorysLiveMembers(havingLostAZoneNodeByNode(LoneDeaths.SINCE_PROTOCOL)));
+    }
+
+    @Test
+    @KnownBug("dead-voter-has-no-spare")
+    void aDeadVoterGoesThoughTheOnlySpareIsInAZoneWithTwo() {
+        ObedientCluster cluster = new ObedientCluster();
+        cluster.zones = node -> "abcaca".substring(node - 1, node);
+        cluster.join(6).settle();
+        assertEquals(5, directorysLiveMembers(cluster));
+        cluster.down.put(5, Liveness.DEAD);
+        assertEquals(cluster.settle().map.directory().length, directorysLiveMembers(cluster), "no zone is down");
     }
 
     @Test
