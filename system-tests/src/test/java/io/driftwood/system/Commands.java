@@ -9,6 +9,7 @@ import io.driftwood.admin.local.LocalNode;
 import io.driftwood.cli.Main;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,7 +32,14 @@ public record Commands(Path workingDirectory, Map<String, String> environment) {
         return ended.output();
     }
 
-    /** The same, and shows each line of the output as it comes. */
+    /** Expects success, and returns only the standard output, as a pipe would get it. A slow command tells its progress elsewhere. */
+    public String prints(String line) {
+        Ended ended = start(launcher(Main.class.getName(), line).redirectError(Redirect.INHERIT), line, _ -> {});
+        assertEquals(0, ended.code(), ended.output());
+        return ended.output();
+    }
+
+    /** Expects success, and shows each line of the output as it comes. */
     public void succeedsAs(String line, Consumer<String> reader, String... pieces) {
         Ended ended = start(Main.class.getName(), line, reader, pieces);
         assertEquals(0, ended.code(), ended.output());
@@ -64,19 +72,24 @@ public record Commands(Path workingDirectory, Map<String, String> environment) {
     }
 
     private Ended start(String main, String line, Consumer<String> reader, String... pieces) {
+        return start(launcher(main, line).redirectErrorStream(true), line, reader, pieces);
+    }
+
+    private ProcessBuilder launcher(String main, String line) {
         List<String> command = new ArrayList<>(LocalNode.command("-XX:TieredStopAtLevel=1"));
         command.removeLast();
         command.set(command.size() - 1, main);
         command.addAll(List.of(line.split(" ", -1)));
+        var builder = new ProcessBuilder(command).directory(workingDirectory.toFile());
+        builder.environment()
+                .keySet()
+                .removeAll(List.of("DRIFTWOOD_CLUSTER", "DRIFTWOOD_SEEDS", "DRIFTWOOD_CREDENTIALS", "DRIFTWOOD_VIEWS"));
+        builder.environment().putAll(environment);
+        return builder;
+    }
+
+    private static Ended start(ProcessBuilder builder, String line, Consumer<String> reader, String... pieces) {
         try {
-            var builder = new ProcessBuilder(command)
-                    .directory(workingDirectory.toFile())
-                    .redirectErrorStream(true);
-            builder.environment()
-                    .keySet()
-                    .removeAll(List.of(
-                            "DRIFTWOOD_CLUSTER", "DRIFTWOOD_SEEDS", "DRIFTWOOD_CREDENTIALS", "DRIFTWOOD_VIEWS"));
-            builder.environment().putAll(environment);
             Process process = builder.start();
             var all = new StringBuilder();
             process.inputReader(UTF_8).lines().forEach(said -> {

@@ -113,7 +113,7 @@ class DataCommandsTest extends SmallCluster {
     }
 
     private void export(String map) throws IOException {
-        Files.writeString(directory.resolve("in"), driftwood().succeeds("export --map " + map));
+        Files.writeString(directory.resolve("in"), driftwood().prints("export --map " + map));
     }
 
     private static <K, V> Map<K, V> contents(Schema schema, HeapMap<K, V> map) {
@@ -124,7 +124,7 @@ class DataCommandsTest extends SmallCluster {
 
     private List<String> keysPrintedBy(String command) {
         return driftwood()
-                .succeeds(command)
+                .prints(command)
                 .lines()
                 .map(line ->
                         line.replaceFirst("\\{\"key\":(.*),\"value\":.*", "$1").replace("\"", ""))

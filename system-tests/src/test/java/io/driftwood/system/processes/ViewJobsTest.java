@@ -205,7 +205,7 @@ class ViewJobsTest extends ClusterCase {
         Map<String, JsonNode> bySubject = new HashMap<>();
         var json = new ObjectMapper();
         for (String text :
-                new Commands(directory()).succeeds("export " + options).lines().toList()) {
+                new Commands(directory()).prints("export " + options).lines().toList()) {
             JsonNode line = json.readTree(text);
             bySubject.put(line.properties().iterator().next().toString(), line);
         }
