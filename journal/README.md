@@ -203,6 +203,7 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | [Decoding an entry once](decode-once.md) | The look-ahead skips the references of puts | It gained 9 to 11% of applying, and five other designs gained nothing |
 | [Routes that hold](routes-hold.md) | Urgent links get three turns in four, and patience counts the line | On 400 simulated routers, p99 fell from 175 ms to 61 |
 | [Relays through stalls](relays-through-stalls.md) | A silent relay is replaced by the next, with no wait for a ping | 400 real nodes still collapsed; in the simulation that shows it, a node's question fell from 509 ms to 67 |
+| [A starved machine, swamped](swamped-machines.md) | In a large cluster, pings of a silent node slow down, relays wait for it, and a swamped process sends less | A stall of 1 s no longer becomes a collapse. On 1,000 nodes, 95% of a light load is done, from 82% |
 | [Routes on machines that stall](slow-machines-routes.md) | No budget is lost while links wait, and a program keeps a good relay | A slow node sent 378 packets a second of its 4,000. In a simulation its line fell from 1,259 ms to 112 |
 | [Congestion](congestion.md) | A process has a budget of packets only once it has seen a queue | With a round trip of 1 ms, a simulated p99 fell from 24 ms to 9.4 |
 

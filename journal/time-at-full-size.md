@@ -1,6 +1,6 @@
 # Where the time goes at full size
 
-**The whole rate is still missed, by 0.6%.** With 2 billion objects on 400 nodes, 827,800 of 833,000 replans a second were done for nine cycles. The audit was right after a pause, the coordinator's death, a backup and a zone's restart.
+**The whole rate is still missed, by 0.6%,** in [the last run](#the-last-run) as in the one that most of this page describes. There, with 2 billion objects on 400 nodes, 827,800 of 833,000 replans a second were done for nine cycles. The audit was right after a pause, the coordinator's death, a backup and a zone's restart.
 The median is 1.3 times the network's floor, and the p99 is 2.4 to 3.2 times. The tail comes from the few machines whose hosts take over half of their time.
 
 **Decision.** Work on that tail, since the typical machine mostly waits. Pools of blanks grow as they are used, work may queue at a few slow shards, and a large shard is not handed back during its mark.
@@ -101,7 +101,30 @@ A mark takes 38% of the loop for its first 4 s. To spread that out would lengthe
 Most of a node's work at this size does not depend on the load. It sent 4,300 packets a second at 100,000 replans and 5,000 at 833,000, and took 0.35 of a core against 0.57. So a machine with a third of its time left is full at any rate, and taking its lead away
 helps only for the 30 s until it is given back. In the profile of a node, sending and receiving take 13%, submitting writes 5, relaying 7, and looking through the outbox's queues 6. Applying and reading take 14.
 
-Next: let a node that is short of processor time send fewer packets, keep a slow node from leading for longer in a large cluster, and give a restarted node its shards back only once its code is compiled.
+Such a node now [sends fewer packets, and is kept from leading for longer](swamped-machines.md).
+
+## The last run
+
+It ran once, at `e7596f0b`, and took 620 core-hours, half of them for an audit that **did not finish.** Its machines were other ones, and no better: the floor's median was about 100 ms, and its p99 about 490.
+
+| at 833,000 a second | the third run | the last |
+|---|--:|--:|
+| done; failed | 827,846; 0.6% | 827,729; 0.6% |
+| p50; p99, ms | 116; 1,780 | 126; 1,496 |
+| over the floor's | 1.3; 2.4 to 3.2 | 1.25; about 3, against an aim of 1.5 |
+| cycles in the step; their lengths, s | 9; 18 to 58 | 10; 17 to 40, against an aim of 20 |
+| the worst leader's mean commit in any window of 6 or 8 s | 8.2 s | 0.63 s |
+| failed with a paused node; a killed coordinator | 5,100; 131,000 | 6,200; 16,200 |
+| failed in a zone's restart | 2,180,000, and more afterwards | 330,000, and over 415,000 afterwards |
+
+**The misses have moved from the nodes to the planners.** Over 35 windows of 8 s, their correlation with the worst leader's commits is 0.06, and with the time that the host took from the worst planner's machine 0.79.
+The ten windows in which that was over 63% have three fifths of the misses. A planner needs about a core, with its share of the tunnel, and three were then left 1.7 among them. I did not count the misses for each planner.
+That leaves two fifths, of which some coincide with a slow leader that had yet to be marked. In the next step, the 100 s before the zone's restart failed 0.07%, with two faults in them.
+
+**What stands in the way:**
+- A program that is given half of the time that it needs must refuse work. Only machines whose hosts leave them their cores can show whether the rest is done.
+- The misses after the zone's restart came in two seconds, as a mark ended. That is when all the restarted nodes are handed their shards back, with cold JVMs. I did not confirm that from the logs. They should go back a few at a time.
+- The bench's audit gives each planner a fixed share, and says nothing until the last has finished. It should hand out small pieces, and report as it goes.
 
 ## The questions for machines
 
