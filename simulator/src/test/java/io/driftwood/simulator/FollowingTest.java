@@ -16,7 +16,11 @@ import io.driftwood.simulator.ContentionScene.Calls;
 import io.driftwood.simulator.ContentionScene.Program;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -76,6 +80,47 @@ class FollowingTest {
             assertEquals(0, pushes.refused + pushes.unknown, pushes::toString);
             assertFalse(kept.isEmpty());
             for (Ref each : kept) assertEquals(7, scene.await(keeper.async().getLong(each, 0)));
+        }
+    }
+
+    /** An immutable object is not validated, so a follower's guard on the reference would hold for the second object too. */
+    @Test
+    void aBlankThatAFollowerHasSeenNeverBecomesAnotherObject() {
+        try (var scene = new ContentionScene(1, MS, 1)) {
+            Ref head = scene.program.cells.getFirst();
+            scene.await(heap(scene.program).transact(tx -> {
+                tx.grow(head, 1, 1, 0);
+                return completedFuture(true);
+            }));
+            Program rival = scene.new Program("rival", 1);
+            var stamps = new AtomicInteger();
+            Map<Long, Set<Long>> stampsById = new HashMap<>();
+            Calls pushes = scene.new Calls(heap -> heap.transact(tx -> tx.readAsync(head, ReadPath.along(0))
+                            .thenApply(view -> {
+                                View top = view.follow(0);
+                                if (top != null)
+                                    stampsById
+                                            .computeIfAbsent(top.ref().id(), _ -> new HashSet<>())
+                                            .add(top.getLong(0));
+                                tx.setRef(
+                                        head,
+                                        0,
+                                        tx.create(Draft.of()
+                                                .longs(stamps.incrementAndGet())
+                                                .immutable()));
+                                return true;
+                            })))
+                    .by(32, 0);
+            scene.new Calls(rival, heap -> heap.getAndAdd(rival.cells.getFirst(), 0, 1)).by(1, 15 * MS);
+            scene.runFor(2);
+            assertEquals(0, pushes.refused + pushes.unknown, pushes::toString);
+            assertEquals(
+                    List.of(),
+                    stampsById.values().stream()
+                            .filter(seen -> seen.size() > 1)
+                            .limit(3)
+                            .toList());
+            assertTrue(stampsById.size() > pushes.done(), "some that were seen were never made");
         }
     }
 
