@@ -656,3 +656,4 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [stale-name-takes-no-detour](stale-name-takes-no-detour.md) | a rolling restart failed calls while a program's DNS led to the wrong node | fixed |
 | [indexed-putall-outlasts-deadline](indexed-putall-outlasts-deadline.md) | a `putAll` with a deadline of 3 s took 4.3 | fixed |
 | [load-gives-up-at-once](load-gives-up-at-once.md) | a `load` failed of an overload that it had made itself | fixed |
+| [status-advises-too-soon](status-advises-too-soon.md) | for a moment, `status` names `recover --gone` for a shard that is serving | **open** |

@@ -61,13 +61,21 @@ class PythonProgram:
             step = random.choice([self._get, self._put, self._transact, self._transact])
             call["op"], name = "python" + step.__name__, random.choice(["hashed", "sorted"])
             try:
-                with self.heap.scope() as scope:
+                with self._scope() as scope:
                     step(call, scope, name, self.heap.map(name), random.sample(KEYS, 3))
                 self._log(call, "done")
                 self.done += 1
             except Exception as failure:
                 self._log(call, self._outcome_of(failure), why=repr(failure))
                 time.sleep(0.05)
+
+    def _scope(self):
+        """It starts a gateway if there is none, and that one may be killed before it has joined."""
+        try:
+            return self.heap.scope()
+        except self.client.GatewayError as failure:
+            if "ended at once" not in str(failure): raise
+            raise self.client.RefusedError(str(failure)) from failure
 
     def _outcome_of(self, failure):
         if getattr(failure, "may_have_taken_effect", False): return "unknown"
