@@ -164,3 +164,7 @@ An independent check traced these in a few minutes, and changed no code or check
   - **Fixed, and nothing was lost:** [lazy-follower-stays-behind](bugs/lazy-follower-stays-behind.md). With the fix alone the seed passes, and all members' digests agree.
 - **Seeds 11013455 and 11014487** are **not traced.** The first resembles tester-core-1.
 - **`PoisonedLogTest` failed twice,** when its raw program's write had no answer. In the run whose log was read, the shard changed leaders twice at that time. The raw program never sent a request again, as a client does. It now does.
+
+## Torture's seed 9402, at `e7596f0b`
+
+- With one node of four paused, the other shards' p99 rose from 5.7 to 59 ms, which breaks promise 7. Only writes were slow, in two bursts of a second. **Not traced,** and two more runs did not show it, so it has no test. [The runs](../results/check-of-0.2.md#torture) have the figures.
