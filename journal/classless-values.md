@@ -42,7 +42,7 @@ Python was the limit, with 9 to 10 µs for a row against 6 in the gateway. It lo
 each record. Converting a page a component at a time, with `map` over columns, took that to 5 µs for dicts and from 13 to
 7 for dataclasses. For records with 50 nested ones it went from 160 to 70, and from 275 to 97.
 
-[The manual](../docs/reference/performance.md#python) has the figures, from one run on that machine. A small `get` takes
+[The manual](../results/earlier-performance.md#python) has the figures, from one run on that machine. A small `get` takes
 0.09 ms more than Java's, and a visit gives 156,000 rows a second, which meet the aims of 0.1 ms and 150,000. Nothing else does.
 
 - A transaction's `begin`, each call and its `commit` are each a trip through the pipes. Beginning with the first call, and

@@ -61,3 +61,23 @@ All had 5.4 to 6.2 requests for each, and about 3 of the 4 cores busy. So the ra
 
 256 callers can't time out 842 times in one line of 3 s, so most were quick refusals. The same calls on crowded cores showed them again: 892, 336 and 755 in three rounds were an `OverloadedException` after half a second, and nine in ten named the program's own loop.
 The client [sheds new work](overload.md) when its loop is behind, and a caller that is refused calls again at once, so one short spell counts many times. Another 40 to 90 in each round ran out of time in the queues for their keys. The original run kept no reasons, so this is by likeness. Nothing was changed.
+
+## The outcome
+
+This is `e7596f0b` on the EPYC, three times in turn with the release unless a row says otherwise. It replaces the first table wherever it has a figure.
+
+| | target | figure | |
+|---|---|---|---|
+| bookings committed within 10 ms, without the release | 50,000 | 28,400 and 28,900; the host spoiled a third run. 50,000 commit at a p99 of 14 to 16 ms | missed |
+| indexed replans, over the release's | 3 times | 2.4 with 1,024 callers (44,300 against 18,500, medians), and 2.0 with 256 | missed |
+| over Valkey's with syncs | ahead | 1.8 and 1.7 times | met |
+| requests for each | 5 | 4.87 to 5.13 | met, within 3% |
+| choosing, by estimates | half of indexed | 0.83 to 0.89 | met, but not by an exact peek |
+| the optimiser's commits, in one run of 10 s | 9 in 10 | 7 of 10, in 10 attempts. About one in 20 should decline, so three is suspect. It was not traced | missed |
+| the others' p99 beside it, in that run | +20% | 7.1 ms, against 8.0 alone | met, once |
+| 100 puts in a transaction | 10 times, no miss | 11, 14 and 18 times, with no miss | met |
+| a list's `add` | 10 times | 8.8, 8.9 and 8.8: about 4,200 a second. `68b76dda` did 8,100 to 9,100 on the Xeon. They did not take turns, and the gap was not traced | missed |
+| `index put` | 3 times | 10 times | met |
+| YCSB A, B, C and F over Hazelcast, 512 threads, by the medians | 2 | 1.8, 1.2, 1.1 and 1.6 | missed |
+| B and C with 64 threads | 1.2 | 1.1 and 1.1 | missed |
+| new shards' part; 48 shards; 1 ms each way | | Not repeated: see the first table | |

@@ -106,7 +106,7 @@ Its planners were the limit: their loops ran 94% of the time, while a node's mai
 
 The probes and every variant are in `tools/trial`, at the commit "Keep the probes and variants that traced the tail".
 
-## The outcome
+## At `a7269df9`
 
 `a7269df9`, the release and Valkey with no disk took turns three times, with six planners for both builds. [ladders.csv](../results/ladders.csv) has the steps. **The aim of three times Valkey is missed: it is 1.8 done and 1.7 won,** by the medians.
 
@@ -121,3 +121,26 @@ The first 280 passed at 9.98 ms, and the second run's failed at 10.96. The best 
 but two at 370,000 failed with none over 6, so the disk is not the only limit. The release's first run had syncs of 6 to 85 ms throughout.
 
 Once each, `--blocking` passed at 250,000 (9.93 ms; its other steps met slow syncs), and the full mix passed nowhere from 160,000 up (10.6 to 15.1 ms). `--tls` was not run.
+
+## The outcome
+
+This is `e7596f0b`, in turn with the release and Valkey (sessions 25 to 27 in [results/](../results/README.md)). Every audit passed.
+
+| | target | figure | |
+|---|---|---|---|
+| over Valkey with no disk, done and won | 3 | **1.4 and 1.4,** by the medians: 220, 250 and 280 thousand done, against 158, 182 and 182 | missed |
+| µs for a replan at 250,000: all the nodes' threads; planners | under 7 on a loop; 8 | 24 to 26; 15. The floor's 500,000 on eight cores is 16 at most for the nodes. The loop alone was not timed | missed |
+| the full mix | 85% of plain | 73% and 79%, in two rounds | missed |
+| `--blocking` | 85% | 86% and 89% | met |
+| `--tls` | 85% | 86% and 79% | met in one of two |
+| p50 and p99 at 100,000 | 1.5 and 4 ms | 2.1 to 2.6, and 3.9 to 4.5 | missed |
+| a node killed and restarted at 175,000 | no miss; under 20 ms from 2 s on | No miss in two runs, but seconds of up to 68 ms, and of 232 and 337 some 20 to 30 s after the restart | missed |
+| three nodes of 8 cores against 2 | 3 times | Not repeated. It was [1.3](#three-nodes-of-8-cores) | missed |
+| the collector's longest pause in ten minutes at 175,000 | under 5 ms | 2.9, once. The two runs with a kill had 5.1 and 6.7 | met |
+| bytes for a copy | 80 | 79.5 in the ten minutes, and 79 to 84 in the ladders' steps, as for the release (79 to 85) | level |
+| the baseline, `7a6a2c7`, once, on another machine | | A p99 of 29 ms at 10,000 a second, and 400 µs of the nodes for each | |
+
+The host took up to eight cores' time during the third round's plain run, kill and full mix. They failed calls, and give no ratio. Steps are 30,000 apart, which is over a tenth, so those ratios are rough.
+
+The ratio to Valkey is lower than the 1.8 above. Valkey's median was 155,000 on that machine and ours 280,000. The two commits did not take turns, so a loss between them is not ruled out.
+**The nodes take 6 to 13% more processor time than the release's at 250,000** (25.7, 23.6 and 25.3 µs, against 22.8, 22.2 and 22.9), and about the same at 340,000. I did not trace it. The release passed no step here: its p99 at 100,000 was 14 to 16 ms, with syncs of 6 to 8.
