@@ -126,6 +126,10 @@ That leaves two fifths, of which some coincide with a slow leader that had yet t
 - The misses after the zone's restart came in two seconds, as a mark ended. That is when all the restarted nodes are handed their shards back, with cold JVMs. I did not confirm that from the logs. They should go back a few at a time.
 - The bench's audit gives each planner a fixed share, and says nothing until the last has finished. It should hand out small pieces, and report as it goes.
 
+## The simulated table, at the end
+
+At `e7596f0b` [every row](../results/simulated-latency.csv) is met, in one stretch of under a second each. The warm-ups before three of them were not: their p99s were 12, 41 and 22 ms. In [six new seeds](../results/simulated-restarts.csv) of restarts no shard passed 78%.
+
 ## The questions for machines
 
 ### The first
