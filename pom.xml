@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.driftwood</groupId>
   <artifactId>driftwood</artifactId>
-  <version>0.2.0</version>
+  <version>0.3.0</version>
   <packaging>pom</packaging>
   <description>A replicated object heap that spans machines and collects its own garbage.</description>
 

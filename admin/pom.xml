@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.driftwood</groupId>
     <artifactId>driftwood</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>driftwood-admin</artifactId>
   <description>What the commands share: finding a cluster, putting its state into words, and running one on this machine.</description>

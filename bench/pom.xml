@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.driftwood</groupId>
     <artifactId>driftwood</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>driftwood-bench</artifactId>
   <description>The bench and demo commands: the freight example under an open-loop load, measured and audited.</description>

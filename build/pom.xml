@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.driftwood</groupId>
     <artifactId>driftwood</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>driftwood-build</artifactId>
   <description>The prelinker, which ./driftwood runs on a node's jars when it builds. It is not shipped.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.driftwood</groupId>
     <artifactId>driftwood</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>driftwood-embedded</artifactId>
   <description>A cluster inside the program's own JVM, for tests and for trying things.</description>

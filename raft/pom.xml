@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.driftwood</groupId>
     <artifactId>driftwood</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>driftwood-raft</artifactId>
   <description>Replicated logs and the storage under them, for any state machine. It has no sockets, files, threads or clock.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.driftwood</groupId>
     <artifactId>driftwood</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>driftwood-spring-boot-starter</artifactId>
   <description>A connection, its health and its metrics, for Spring Boot 3.5 and 4.</description>

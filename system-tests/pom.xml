@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.driftwood</groupId>
     <artifactId>driftwood</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>driftwood-system-tests</artifactId>
   <description>Tests of the whole: real processes driven as a user would, and the rules that hold across modules.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.driftwood</groupId>
     <artifactId>driftwood</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>driftwood-testing</artifactId>
   <description>What the tests of every module share. It is not shipped.</description>

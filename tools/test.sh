@@ -14,7 +14,7 @@ MIN_CORES_SIDE_BY_SIDE=16
 GIB_FOR_EACH_CORE=2
 IN_VIRTUAL_TIME='simulator core raft build'
 # Those that tests run. One that is missing here is built by the first test that needs it.
-RELEASES='d0293a16 c0f53b60 8f28e373 f0ce0b3e 1c855ed'
+RELEASES='6d3f2db9 d0293a16 c0f53b60 8f28e373 f0ce0b3e 1c855ed'
 
 # The cores that there is memory to keep busy. The JVM is asked, since it knows a container's limits.
 usable_cores() {

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.driftwood</groupId>
     <artifactId>driftwood</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>driftwood-transport</artifactId>
   <description>The platform on real sockets: an event loop, links and TLS, on Netty.</description>

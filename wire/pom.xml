@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.driftwood</groupId>
     <artifactId>driftwood</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>driftwood-wire</artifactId>
   <description>What nodes and programs say to each other, and the platform that protocol code is given.</description>

@@ -9,7 +9,7 @@
   <properties>
     <!-- Or any 3.5. -->
     <spring-boot.version>4.0.11</spring-boot.version>
-    <driftwood.version>0.2.0</driftwood.version>
+    <driftwood.version>0.3.0</driftwood.version>
     <!-- What ./driftwood release has made. -->
     <driftwood.repository>${project.baseUri}../../dist/maven</driftwood.repository>
     <maven.compiler.release>21</maven.compiler.release>

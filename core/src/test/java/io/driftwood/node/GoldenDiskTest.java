@@ -27,6 +27,9 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The data directories in golden/disk: the current version's give the right answers, and the others are refused. */
 class GoldenDiskTest {
@@ -70,10 +73,11 @@ class GoldenDiskTest {
         replay(CURRENT, VersionRange.SPOKEN);
     }
 
-    /** No node runs in that protocol any more, but a backup or an idle shard may have its entries and checkpoints. */
-    @Test
-    void soDoesWhatWasWrittenInTheFirstProtocol() throws IOException {
-        replay(sample(8), new VersionRange(VersionRange.FIRST, VersionRange.SPOKEN.newest()));
+    /** No node runs in those protocols any more, but a backup or an idle shard may have their entries and checkpoints. */
+    @ParameterizedTest
+    @ValueSource(ints = {9, 10})
+    void soDoesWhatWasWrittenInAnEarlierProtocol(int protocol) throws IOException {
+        replay(sample(8, protocol), new VersionRange(protocol, VersionRange.SPOKEN.newest()));
     }
 
     /** T7: until then, a salvage may lose an object that migrated under the first protocol. */
@@ -101,15 +105,17 @@ class GoldenDiskTest {
         }
     }
 
-    @Test
-    void aClusterThatIsStillOnTheFirstProtocolIsToldWhatToDoAndLeftAlone() throws IOException {
+    @ParameterizedTest
+    @CsvSource({"9, 0.1.0", "10, 0.2.0"})
+    void aClusterThatIsStillOnAnEarlierProtocolIsToldWhatToDoAndLeftAlone(int protocol, String release)
+            throws IOException {
         try (TestCluster cluster = new TestCluster(2)) {
-            cluster.giveFiles("n1", read(sample(8), "n1"));
+            cluster.giveFiles("n1", read(sample(8, protocol), "n1"));
             String why = String.valueOf(assertThrows(IllegalArgumentException.class, () -> cluster.start("n1"))
                     .getMessage());
-            assertTrue(why.contains("release 0.1.0") && why.contains("finish-upgrade"), why);
+            assertTrue(why.contains("release " + release) && why.contains("finish-upgrade"), why);
             cluster.run(1000 * MS);
-            assertEquals(asText(read(sample(8), "n1")), asText(cluster.files("n1")));
+            assertEquals(asText(read(sample(8, protocol), "n1")), asText(cluster.files("n1")));
         }
     }
 

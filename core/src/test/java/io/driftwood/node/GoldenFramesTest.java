@@ -41,7 +41,7 @@ class GoldenFramesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {10, 11})
+    @ValueSource(ints = {11, 12})
     void everyFrameHasItsPinnedLayout(int protocol) throws IOException {
         List<byte[]> betweenNodes = new ArrayList<>();
         try (TestCluster cluster = new TestCluster(1)) {
@@ -87,7 +87,7 @@ class GoldenFramesTest {
     private static void checkLayouts(List<byte[]> frames, Conversation program, int protocol) throws IOException {
         Map<Statement, FramePattern> layouts = new LinkedHashMap<>();
         for (Statement layout : program.parse(Files.readString(GOLDEN.resolve("peer-frames.txt")))) {
-            assertTrue(layout.verb().matches("(layout|rare)(:(10|11))?"), layout::toString);
+            assertTrue(layout.verb().matches("(layout|rare)(:(11|12))?"), layout::toString);
             if (!layout.verb().contains(":") || layout.verb().endsWith(":" + protocol))
                 layouts.put(layout, new FramePattern(layout.tokens()));
         }

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.client.BadArgumentException;
+import io.driftwood.client.Driftwood;
 import io.driftwood.client.DriftwoodException;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Scope;
@@ -50,13 +51,18 @@ class OpenBackupTest {
     @ParameterizedTest
     @MethodSource("released")
     void everyReleasesBackupHasWholeTransactionsAndNoLeases(Path directory) {
-        try (OpenBackup backup = OpenBackup.open(directory);
-                Scope scope = backup.heap().scope(PATIENCE)) {
+        try (OpenBackup backup = OpenBackup.open(directory)) {
+            checkLedger(backup.heap());
+        }
+    }
+
+    static void checkLedger(Driftwood heap) {
+        try (Scope scope = heap.scope(PATIENCE)) {
             Ref accounts = requireNonNull(scope.getRoot("accounts"));
             assertEquals(6000, total(accounts, scope::read));
             assertEquals(6000, (long) scope.transact(tx -> total(accounts, tx::read)));
             assertEquals(600, scope.getLong(requireNonNull(scope.getRoot("jobs")), 0));
-            Schema schema = Schema.declare(backup.heap(), Name.class);
+            Schema schema = Schema.declare(heap, Name.class);
             try (TypedScope typed = schema.in(scope)) {
                 assertEquals(
                         LongStream.range(0, 300).mapToObj(key -> "name " + key).toList(),

@@ -1,5 +1,7 @@
 package io.driftwood.wire;
 
+import java.util.Map;
+
 /**
  * The versions of the protocol that a process speaks. The protocol is all that nodes and programs send, and all that groups keep in their
  * logs and checkpoints. A release that changes it also speaks the version before, so that a cluster can be upgraded while it runs.
@@ -22,7 +24,10 @@ public record VersionRange(int oldest, int newest) {
     public static final int FIRST = 9;
 
     /** This build's. CONTRIBUTING.md says when and how to raise them. */
-    public static final VersionRange SPOKEN = new VersionRange(10, 11);
+    public static final VersionRange SPOKEN = new VersionRange(11, 12);
+
+    private static final Map<Integer, String> RELEASE_THAT_RAISES =
+            Map.of(FIRST, "0.1.0 (commit d0293a16)", 10, "0.2.0 (commit 6d3f2db9)");
 
     public boolean contains(int version) {
         return oldest <= version && version <= newest;
@@ -50,10 +55,11 @@ public record VersionRange(int oldest, int newest) {
 
     /** What to do about a cluster whose version is earlier than these. */
     public String whyTooOld(int inForce) {
-        String next = inForce == FIRST
-                ? " First run every node on release 0.1.0 (commit d0293a16), and run its `driftwood finish-upgrade`."
-                        + " Or give a backup, or a copy of the stopped cluster, to this release's `driftwood restore`."
-                : "";
+        String release = RELEASE_THAT_RAISES.get(inForce);
+        String next = release == null
+                ? ""
+                : " First run every node on release " + release + ", and run its `driftwood finish-upgrade`."
+                        + " Or give a backup, or a copy of the stopped cluster, to this release's `driftwood restore`.";
         return "This cluster uses protocol version " + inForce + ", and this build speaks " + this
                 + ". Upgrade by one release at a time, and run `driftwood finish-upgrade` after each." + next;
     }

@@ -1,50 +1,33 @@
 package io.driftwood.system.processes;
 
 import static org.junit.jupiter.api.Assertions.assertNotNull;
-import static org.junit.jupiter.api.Assertions.assertThrows;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.admin.local.LocalNode;
-import io.driftwood.client.BadArgumentException;
 import io.driftwood.client.Draft;
 import io.driftwood.client.Driftwood;
 import io.driftwood.client.Scope;
-import io.driftwood.convert.ReleaseJars;
 import io.driftwood.system.Commands;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
-/** Programs and commands name their cluster, also while its nodes are of the last release that told them no name. */
-@Tag("releases")
+/** Programs and commands name their cluster. */
 class ClusterNamesTest extends ClusterCase {
-    private static final String NAMELESS_RELEASE = "d0293a16";
-
     @Test
-    void nodesThatTellNoNameAreJoinedByTheirIdAndByNameOnceOneIsUpgraded() throws IOException {
-        Path release = ReleaseJars.build(Path.of("..").toRealPath(), NAMELESS_RELEASE, System.out::println);
+    void itsIdDoesAsWellAsItsName() throws IOException {
         Deployment nodes = closing(new Deployment(directory(), lowestPort()));
-        nodes.start(List.of(release.resolve("driftwood").toString(), "node"), "freight", 1, 2, 3);
+        nodes.start("freight", 1, 2, 3);
         var commands = new Commands(directory(), Map.of("DRIFTWOOD_SEEDS", nodes.seeds()));
-        String founded = commands.succeeds("init --cluster freight");
+        commands.succeeds("init --cluster freight");
         long id = nodes.clusterOf(1);
-        assertTrue(founded.contains(id + "@" + nodes.seeds()), founded);
 
-        var refusal = assertThrows(BadArgumentException.class, () -> Driftwood.connect("freight@" + nodes.seeds()));
-        assertTrue(String.valueOf(refusal.getMessage()).contains("has the id " + id), refusal.getMessage());
-        commands.fails("status --cluster freight", "has the id " + id);
         commands.succeeds("status --cluster " + id);
         try (Driftwood byId = Driftwood.connect(id + "@127.0.0.1:1," + nodes.address(2));
                 Scope scope = byId.scope(PATIENCE)) {
             scope.setRoot("orders", scope.allocate(Draft.of().longs(1)));
-            nodes.stop(1);
-            nodes.start("freight", 1);
-            nodes.awaitLog(1, ": leads");
-            assertNotNull(scope.getRoot("orders"));
         }
         try (Driftwood byName = Driftwood.connect(nodes.options().cluster("freight"));
                 Scope scope = byName.scope(PATIENCE)) {

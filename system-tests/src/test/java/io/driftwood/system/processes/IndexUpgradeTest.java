@@ -37,8 +37,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
- * A lambda, an {@code ofEach} and an accessor that was stored as a lambda go through an upgrade with no stop. The earlier nodes and client are
- * the release's own.
+ * A lambda, an {@code ofEach} and an accessor that was stored as a lambda come through two upgrades, and are replaced while they are used. The
+ * earlier nodes and client are the releases' own.
  */
 @Tag("releases")
 class IndexUpgradeTest extends ClusterCase {
@@ -46,6 +46,8 @@ class IndexUpgradeTest extends ClusterCase {
 
     /** The last whose indexes could have functions. */
     private static final String RELEASE = "d0293a16";
+
+    private static final String NEXT_RELEASE = "6d3f2db9";
 
     private static final Index<Order, String> BY_PORT = Index.on("port", String.class, "booking.port");
     private static final Index<Order, Integer> BY_VOYAGE = Index.ofEach("voyage", Integer.class, Order::voyages);
@@ -71,32 +73,27 @@ class IndexUpgradeTest extends ClusterCase {
     IndexUpgradeTest() throws IOException {}
 
     @Test
-    void oldAndNewProgramsWriteAndSearchThroughoutAndNoCallFails() throws IOException {
+    void legacyIndexesThatNoProgramHasReplacedAreReplacedWhileTheyAreUsed() throws IOException {
         Deployment nodes = closing(new Deployment(directory(), lowestPort()));
         var commands = new Commands(directory(), Map.of("DRIFTWOOD_SEEDS", nodes.seeds()));
         nodes.start(List.of(release.resolve("driftwood").toString(), "node"), NAME, 1, 2, 3);
-        commands.succeeds("init --cluster " + NAME);
-        nodes.awaitWell(3);
-        Process earlier = startEarlierProgram(nodes, "orders");
-        Schema schema = Schema.declare(closing(Driftwood.connect(nodes.options().deadline(PATIENCE))), Order.class);
-        HeapMap<Integer, Order> running = open(schema, "orders");
-        CompletableFuture<Void> load = CompletableFuture.runAsync(() -> writeAndSearch(schema, running));
-        closing(() -> isOver.set(true));
-        checkBeforeTheUpgradeIsFinished(schema, nodes);
-        for (int node = 1; node <= 3; node++) {
-            nodes.stop(node);
-            nodes.start(LocalNode.command(), NAME, node);
-            nodes.awaitLog(node, ": leads");
-            nodes.awaitWell(3);
-            awaitProgress(load);
-        }
+        succeed(release, "init", "--cluster", NAME, "--seeds", nodes.seeds());
+        end(startEarlierProgram(nodes, "orders"));
+        Path next = ReleaseJars.build(Path.of("..").toRealPath(), NEXT_RELEASE, System.out::println);
+        restartAll(nodes, List.of(next.resolve("driftwood").toString(), "node"));
+        succeed(next, "finish-upgrade", "--seeds", nodes.seeds());
+        restartAll(nodes, LocalNode.command());
         commands.succeeds("get orders", "Legacy indexes: port, voyage, customer, note.");
-        end(earlier);
-        commands.succeeds("finish-upgrade");
-        await("the program to hear of it", () -> schema.heap().protocol() > 10);
-        awaitProgress(load);
 
+        Schema schema = Schema.declare(closing(Driftwood.connect(nodes.options().deadline(PATIENCE))), Order.class);
+        var unaware = HeapMap.open(schema, "orders", Integer.class, Order.class);
+        assertTrue(unaware.size(schema.scope()) > 0);
+        assertThrows(DeclarationException.class, () -> unaware.put(schema.scope(), -1, order(1, 1)));
+
+        closing(() -> isOver.set(true));
+        CompletableFuture<Void> load = CompletableFuture.runAsync(() -> writeAndSearch(schema, open(schema, "orders")));
         open(schema, "orders").close();
+        awaitProgress(load);
         assertEquals(
                 List.of(
                         "bay from bay by Integer",
@@ -104,7 +101,7 @@ class IndexUpgradeTest extends ClusterCase {
                         "voyage from keys:voyages[] by Integer",
                         "customer from keys:customer by String",
                         "note from keys:note by String"),
-                indexesOf(schema, running));
+                indexesOf(schema, unaware));
         assertFalse(commands.succeeds("get orders").contains("Legacy"));
         HeapMap.open(schema, "orders", Integer.class, Order.class).put(schema.scope(), -1, order(1, 1));
         awaitProgress(load);
@@ -112,30 +109,22 @@ class IndexUpgradeTest extends ClusterCase {
         load.join();
     }
 
-    private void checkBeforeTheUpgradeIsFinished(Schema schema, Deployment nodes) throws IOException {
-        // The earlier program restarts on what the later one has written, and takes up a map that the later one has
-        // made.
-        end(startEarlierProgram(nodes, "orders"));
-        open(schema, "made later").put(schema.scope(), -1, order(1, 1));
-        end(startEarlierProgram(nodes, "made later"));
+    private static void restartAll(Deployment nodes, List<String> launcher) throws IOException {
+        for (int node = 1; node <= 3; node++) {
+            nodes.stop(node);
+            nodes.start(launcher, NAME, node);
+            nodes.awaitLog(node, ": leads");
+        }
+    }
 
-        var unaware = HeapMap.open(schema, "orders", Integer.class, Order.class);
-        assertTrue(unaware.size(schema.scope()) > 0);
-        assertThrows(DeclarationException.class, () -> unaware.put(schema.scope(), -1, order(1, 1)));
-        for (Index<Order, ?> refused : List.<Index<Order, ?>>of(
-                Index.derived("new", Integer.class, Order::bay), Index.of("port", Integer.class, Order::bay)))
-            assertThrows(
-                    DeclarationException.class,
-                    () -> HeapMap.open(schema, "orders", Integer.class, Order.class, refused));
-
-        // A path that is not the lambda gives no wrong entry, and removes none.
-        Index<Order, String> wrong = Index.of("port", String.class, Order::customer);
-        var mistaken =
-                HeapMap.open(schema, "made later", Integer.class, Order.class, wrong, BY_VOYAGE, BY_CUSTOMER, BY_NOTE);
-        assertThrows(
-                DeclarationException.class,
-                () -> mistaken.find(schema.scope(), wrong, "P1").toList());
-        assertThrows(DeclarationException.class, () -> mistaken.remove(schema.scope(), -1));
+    private void succeed(Path ofRelease, String... arguments) throws IOException {
+        var command = new ProcessBuilder(ofRelease.resolve("driftwood").toString());
+        command.command().addAll(List.of(arguments));
+        Process process = command.redirectErrorStream(true)
+                .redirectOutput(errors().toFile())
+                .start();
+        closing(process::destroyForcibly);
+        assertEquals(0, process.onExit().join().exitValue(), Files.readString(errors()));
     }
 
     private static HeapMap<Integer, Order> open(Schema schema, String name) {

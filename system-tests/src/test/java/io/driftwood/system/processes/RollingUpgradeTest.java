@@ -36,7 +36,7 @@ import org.junit.jupiter.api.Test;
 @Tag("releases")
 class RollingUpgradeTest extends ClusterCase {
     private static final String NAME = "rolling";
-    private static final String LAST_RELEASE = "d0293a16";
+    private static final String LAST_RELEASE = "6d3f2db9";
     private static final String THIS_BUILD = System.getProperty("java.class.path");
     private static final int LATER = VersionRange.SPOKEN.newest();
 
@@ -68,7 +68,7 @@ class RollingUpgradeTest extends ClusterCase {
             restart(nodes, LocalNode.command(), 1);
             commands.succeeds("status", "can still be taken back. Upgrade nodes 2, 3.");
             commands.fails("finish-upgrade", "Upgrade nodes 2, 3.");
-            commands.fails("du", "LARGEST TYPE", "runs an earlier release");
+            commands.succeeds("du", "LARGEST TYPE");
             load.awaitProgress();
             restart(nodes, earlierNode, 1);
             load.awaitProgress();

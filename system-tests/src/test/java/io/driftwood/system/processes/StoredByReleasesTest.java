@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 class StoredByReleasesTest extends ReleaseCase {
     private static final String OF_PROTOCOL_9 = "c0f53b60";
     private static final String OF_PROTOCOL_10 = "d0293a16";
+    private static final String OF_PROTOCOL_11 = "6d3f2db9";
     private static final String IN_FORCE = "Protocol version " + VersionRange.SPOKEN.newest() + " is in force";
 
     @Test
@@ -32,7 +33,7 @@ class StoredByReleasesTest extends ReleaseCase {
     }
 
     @Test
-    void byTheLastReleaseWhereItsUpgradeWasNeverFinished() throws Exception {
+    void byTheReleaseOfProtocol10WhereItsUpgradeWasNeverFinished() throws Exception {
         release = jarsOf(OF_PROTOCOL_9);
         startOnTheRelease();
         stop();
@@ -43,8 +44,16 @@ class StoredByReleasesTest extends ReleaseCase {
     }
 
     @Test
-    void byTheLastRelease() throws Exception {
+    void byTheReleaseOfProtocol10() throws Exception {
         loadUntil(jarsOf(OF_PROTOCOL_10), this::stop);
+        keepCopies();
+        leaveProtocol10();
+        checkEveryWay();
+    }
+
+    @Test
+    void byTheLastRelease() throws Exception {
+        loadUntil(jarsOf(OF_PROTOCOL_11), this::stop);
         keepCopies();
         checkEveryWay();
     }
@@ -82,22 +91,34 @@ class StoredByReleasesTest extends ReleaseCase {
         assertTrue(said.contains(piece), said);
     }
 
-    /** Does what the refusals say. */
     private void leaveProtocol9() throws IOException {
-        String advice = "First run every node on release 0.1.0 (commit " + OF_PROTOCOL_10 + ")";
+        finishUpgradeOn("0.1.0", OF_PROTOCOL_10, 10);
+        stop();
+        leaveProtocol10();
+    }
+
+    private void leaveProtocol10() throws IOException {
+        finishUpgradeOn("0.2.0", OF_PROTOCOL_11, 11);
+        stop();
+    }
+
+    /** Does what the refusals say. */
+    private void finishUpgradeOn(String name, String commit, int protocol) throws IOException {
+        String advice = "First run every node on release " + name + " (commit " + commit + ")";
         Map<String, Integer> before = nodesFiles(data(1));
         driftwood().fails("cluster up --dir cluster --memory 512m", advice, "driftwood restore");
         assertEquals(before, nodesFiles(data(1)));
 
-        release = jarsOf(OF_PROTOCOL_10);
+        release = jarsOf(commit);
         startOnTheRelease();
-        String refusal = String.valueOf(assertThrows(
-                        RefusedException.class,
-                        () -> Driftwood.connect(options().connectTimeout(Duration.ofSeconds(5))))
-                .getMessage());
-        assertTrue(refusal.contains(advice), refusal);
-        assertReleaseSays("finish-upgrade", "Protocol version 10 is in force");
-        stop();
+        if (VersionRange.SPOKEN.contains(protocol)) {
+            String refusal = String.valueOf(assertThrows(
+                            RefusedException.class,
+                            () -> Driftwood.connect(options().connectTimeout(Duration.ofSeconds(5))))
+                    .getMessage());
+            assertTrue(refusal.contains(advice), refusal);
+        }
+        assertReleaseSays("finish-upgrade", "Protocol version " + protocol + " is in force");
     }
 
     private void checkEveryWay() throws IOException {
@@ -129,7 +150,7 @@ class StoredByReleasesTest extends ReleaseCase {
     private void checkThatNoReleaseMisreadsAPlan() throws IOException {
         Path plan = directory().resolve("plan");
         driftwood().succeeds("restore --from backup --cluster planned --nodes " + seeds() + " --plan " + plan);
-        for (String commit : List.of(OF_PROTOCOL_9, OF_PROTOCOL_10)) {
+        for (String commit : List.of(OF_PROTOCOL_9, OF_PROTOCOL_10, OF_PROTOCOL_11)) {
             release = jarsOf(commit);
             String line = "restore --from %s --plan %s --node %s --to %s"
                     .formatted(
