@@ -15,6 +15,7 @@ import io.driftwood.raft.message.ReadIndexMessage;
 import io.driftwood.raft.snapshot.SnapshotSender;
 import io.driftwood.storage.Packed;
 import io.driftwood.wire.Writer;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -130,6 +131,11 @@ final class Progress {
         settledIndex = nextIndex - 1;
         earnedIndex = log.lastIndex();
         heardNs = context.nowNs();
+    }
+
+    static @Nullable Progress on(List<Progress> followers, int node) {
+        for (Progress progress : followers) if (progress.to().node() == node) return progress;
+        return null;
     }
 
     Identity to() {

@@ -3,7 +3,6 @@ package io.driftwood.raft;
 import io.driftwood.raft.config.Configuration;
 import io.driftwood.raft.config.GroupPlacement;
 import io.driftwood.raft.config.Identity;
-import io.driftwood.raft.log.EntryTag;
 import io.driftwood.raft.log.RaftLog;
 import io.driftwood.raft.message.IncarnationQueryMessage;
 import java.util.Collections;
@@ -16,9 +15,9 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * R3. A leader's steps towards the placement: add a learner, let it catch up, promote it, remove whom it replaces, and
- * transfer the leadership to the preferred node. These are Raft's single-server changes (thesis 4.1 and 4.2.1): each
- * configuration differs from the last by at most one voter. Unlike the thesis, a leader never removes itself.
+ * R3. A leader's steps towards the placement: add a learner, let it catch up, promote it, and remove whom it replaces.
+ * These are Raft's single-server changes (thesis 4.1 and 4.2.1): each
+ * configuration differs from the last by at most one voter. Unlike the thesis, a leader never removes itself, but makes a {@link HandOver}.
  */
 final class Reconfigurer {
     private final MemberContext member;
@@ -32,8 +31,6 @@ final class Reconfigurer {
     private long recentIndex;
 
     private long tickIndex;
-    private long unsteadyNs;
-    private long transferredNs;
 
     /** When this leader last changed the configuration, or was elected. */
     private long changedNs;
@@ -41,17 +38,10 @@ final class Reconfigurer {
     /** The voters' nodes when one that was on its way out last restarted. */
     private Set<Integer> votersToRestore = Set.of();
 
-    /** The preferred member, if it has been too slow to hand over to, and how often. */
-    private @Nullable Progress passedOver;
-
-    private int timesPassedOver;
-    private long slowRoundTripNs;
-
     Reconfigurer(MemberContext member) {
         this.member = member;
         context = member.context();
         log = member.log();
-        unsteadyNs = context.nowNs();
         changedNs = context.nowNs();
         recentIndex = log.commitIndex();
         tickIndex = recentIndex;
@@ -66,7 +56,7 @@ final class Reconfigurer {
     }
 
     /** The nodes that should be in the configuration, the best leader first. With no usable placement, those that are. */
-    private List<Integer> placed() {
+    List<Integer> placed() {
         GroupPlacement placement = usablePlacement();
         if (placement == null) return Configuration.nodes(log.configuration().members());
         if (placement.suspended().isEmpty() && placement.slow().isEmpty()) return placement.nodes();
@@ -84,8 +74,6 @@ final class Reconfigurer {
         recentIndex = tickIndex;
         tickIndex = log.commitIndex();
         List<Integer> placed = placed();
-        Progress preferred = progressOn(leader, placed.getFirst());
-        if (preferred == null || !canLead(preferred)) unsteadyNs = context.nowNs();
         for (int node : placed) {
             if (node != context.node() && progressOn(leader, node) == null)
                 member.sender().sendToNode(node, new IncarnationQueryMessage());
@@ -93,15 +81,15 @@ final class Reconfigurer {
     }
 
     private static @Nullable Progress progressOn(Leader leader, int node) {
-        for (Progress progress : leader.followers()) if (progress.to().node() == node) return progress;
-        return null;
+        return Progress.on(leader.followers(), node);
     }
 
     private boolean isCaughtUp(Progress progress) {
         return progress.isCaughtUp(Math.max(recentIndex, 1));
     }
 
-    private boolean canLead(Progress progress) {
+    /** A voter that answers, keeps up, and has no trouble of its own. */
+    boolean isSound(Progress progress) {
         return progress.isVoter()
                 && progress.isWilling()
                 && isCaughtUp(progress)
@@ -125,31 +113,9 @@ final class Reconfigurer {
         if (!leader.isConfigurationCommitted()) return;
         List<Integer> placed = placed();
         Configuration next = context.storage().hasRoom() ? nextConfiguration(leader, placed) : null;
-        if (next != null) {
-            changedNs = context.nowNs();
-            leader.change(next);
-            return;
-        }
-        Progress transferee = transferee(leader, placed);
-        // Writes wait during a transfer, so one that fails is not tried again at once.
-        if (transferee == null
-                || hasLostMajorityToFarewells(leader)
-                || context.nowNs() - transferredNs < 3 * context.settings().electionNs()) return;
-        transferredNs = context.nowNs();
-        unsteadyNs = transferredNs;
-        leader.transferLeadership(transferee);
-    }
-
-    /** R11. Nobody could be elected then, and the term that was raised in vain would void the pledges. */
-    private boolean hasLostMajorityToFarewells(Leader leader) {
-        List<Progress> voters =
-                leader.followers().stream().filter(Progress::isVoter).toList();
-        List<Progress> running = voters.stream()
-                .filter(voter -> !member.vouching().hasEnded(voter.to()))
-                .toList();
-        return running.size() < voters.size()
-                && 1 + running.stream().filter(Progress::isAnswering).count()
-                        < log.configuration().majority();
+        if (next == null) return;
+        changedNs = context.nowNs();
+        leader.change(next);
     }
 
     private @Nullable Configuration nextConfiguration(Leader leader, List<Integer> placed) {
@@ -255,7 +221,7 @@ final class Reconfigurer {
      * that node answers or is to be dropped (R9). One that fails goes at once, before the leader would have to step down.
      */
     private boolean isStillNeeded(Leader leader, Progress leaving) {
-        return canLead(leaving)
+        return isSound(leaving)
                 && Collections.disjoint(
                         context.outwaited().leftToLeaders(),
                         Configuration.nodes(log.configuration().voters()))
@@ -286,58 +252,5 @@ final class Reconfigurer {
                 .filter(progress -> !member.vouching().hasEnded(progress.to()))
                 .count();
         return 1 + others;
-    }
-
-    /** Whom to transfer the leadership to, if anyone. A leader never removes itself: its transferee does that. */
-    private @Nullable Progress transferee(Leader leader, List<Integer> placed) {
-        if (!member.isWillingToLead() || !placed.contains(context.node())) {
-            for (int node : placed) {
-                Progress progress = progressOn(leader, node);
-                if (progress != null && canLead(progress)) return progress;
-            }
-            if (member.isWillingToLead()) return null;
-            return leader.followers().stream().filter(this::canLead).findFirst().orElse(null);
-        }
-
-        GroupPlacement placement = member.placement();
-        if (placement == null) return null;
-        if (placement.slow().contains(context.node())) {
-            for (int node : placed) {
-                Progress progress = progressOn(leader, node);
-                if (progress != null && canLead(progress) && !placement.slow().contains(node)) return progress;
-            }
-        }
-        if (!member.applier().prefersFirstNode()) return null;
-        Progress preferred = progressOn(leader, placed.getFirst());
-        // A group that is not in use yet has no calls to disturb.
-        boolean steady = !placement.founders().isEmpty()
-                || context.nowNs() - unsteadyNs >= context.settings().steadyNs();
-        if (!steady || preferred == null || !canLead(preferred)) return null;
-        if (!placement.founders().isEmpty() || !isTooSlowToLead(preferred)) return preferred;
-        timesPassedOver = preferred == passedOver ? timesPassedOver + 1 : 1;
-        passedOver = preferred;
-        slowRoundTripNs = preferred.latestRoundTripNs();
-        unsteadyNs = context.nowNs();
-        // To time it again. Like any other entry it must be admitted, or they would pile up in a log that is stuck.
-        if (leader.canPropose(false)) leader.append(EntryTag.NO_OP, new byte[0], 0);
-        return null;
-    }
-
-    /**
-     * It may keep up with a quiet log. But a new leader is silent for one sync, and a voter waits about half of this:
-     * an entry waits for the sync before it too.
-     */
-    private boolean isTooSlowToLead(Progress progress) {
-        return progress.latestRoundTripNs() >= context.settings().electionNs();
-    }
-
-    /** Why the group is not handed back, or nothing. One slow write is no reason to say so. */
-    String problem(Leader leader) {
-        Progress preferred = progressOn(leader, placed().getFirst());
-        // Whether it has caught up is not asked: it is behind for as long as it takes over each entry that times it.
-        if (preferred == null || preferred != passedOver || timesPassedOver < 2 || !preferred.isAnswering()) return "";
-        return "it keeps the lead, since node " + preferred.to().node() + " takes "
-                + slowRoundTripNs / 1_000_000
-                + " ms to acknowledge a write. See to that node's disk and network";
     }
 }
