@@ -2,6 +2,7 @@ package io.driftwood.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.driftwood.node.AnchorStore.Page;
 import io.driftwood.raft.log.EntryCache;
 import io.driftwood.raft.log.RaftLog;
 import io.driftwood.storage.GroupLog;
@@ -91,9 +92,9 @@ record Anchor(
      * @param repeatsFounding whether the disk's plan is for a cluster in which this node has run already
      * @param memory each anchor's
      */
-    record Held(List<Integer> oldLogs, boolean repeatsFounding, List<ByteBuffer> memory) {
+    record Held(List<Integer> oldLogs, boolean repeatsFounding, List<Page> memory) {
         void runsIn(long cluster) {
-            for (ByteBuffer each : memory) each.putLong(CLUSTER_AT, cluster);
+            for (Page each : memory) each.putLong(CLUSTER_AT, cluster);
             advance(FOUNDING, CURRENT);
         }
 
@@ -107,7 +108,7 @@ record Anchor(
         }
 
         private void advance(int from, int to) {
-            for (ByteBuffer each : memory) if (each.getInt(STAGE_AT) == from) each.putInt(STAGE_AT, to);
+            for (Page each : memory) if (each.getInt(STAGE_AT) == from) each.putInt(STAGE_AT, to);
         }
     }
 
@@ -144,7 +145,7 @@ record Anchor(
             next.reaches.put(node.start, 0L);
             // An old log stays so until its marks are durable, though this start may be on the disk before them.
             byte[] bytes = next.encode(isOld ? next.foundEnd + 1 : 0, stage);
-            ByteBuffer memory = store.put(Long.toHexString(node.start) + "-" + number, bytes, replaced);
+            Page memory = store.put(Long.toHexString(node.start) + "-" + number, bytes, replaced);
             held.memory.add(memory);
             storage.afterEachBatch(end -> {
                 if (end > next.foundEnd) memory.putLong(END_AT, end);

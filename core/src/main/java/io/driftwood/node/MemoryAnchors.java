@@ -16,9 +16,9 @@ public final class MemoryAnchors implements AnchorStore {
     }
 
     @Override
-    public ByteBuffer put(String name, byte[] bytes, List<String> replaced) {
+    public Page put(String name, byte[] bytes, List<String> replaced) {
         anchors.put(name, bytes);
         replaced.forEach(anchors::remove);
-        return ByteBuffer.wrap(bytes);
+        return new Page(ByteBuffer.wrap(bytes));
     }
 }

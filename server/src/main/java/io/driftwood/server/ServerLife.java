@@ -111,9 +111,12 @@ final class ServerLife {
         for (HostWarning warning : latest) {
             if (!warnings.contains(warning)) LOG.warn("{}", warning.text());
         }
-        // This one has been logged already.
+        // These have been logged already.
         String trouble = credentials.trouble();
         if (!trouble.isEmpty()) latest.add(new HostWarning(true, trouble));
+        if (anchors != null && anchors.isAnyMissing())
+            latest.add(new HostWarning(
+                    false, "It can't keep anchors, so its next start may not notice a snapshot. Its log says why."));
         warnings = List.copyOf(latest);
         loop.schedule(REVIEW_EVERY_NS, this::review);
     }
