@@ -1,11 +1,14 @@
 package io.driftwood.admin;
 
 import io.driftwood.client.Driftwood;
+import io.driftwood.client.Operator;
 import io.driftwood.client.Options;
 import io.driftwood.server.Certificates;
+import io.driftwood.server.disk.FileChecks;
 import io.driftwood.transport.SeedList;
 import io.driftwood.transport.TextFiles;
-import java.nio.file.Files;
+import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -88,10 +91,10 @@ public class ClusterOptions {
     public static SeedList readSeeds(Path directory) {
         Path file = directory.resolve(SEEDS_FILE);
         Path salvaged = directory.resolve(SALVAGED_NAME_FILE);
-        Path name = Files.exists(salvaged) ? salvaged : directory.resolve(NAME_FILE);
+        Path name = FileChecks.Unchecked.exists(salvaged) ? salvaged : directory.resolve(NAME_FILE);
         Stream<String> lines = TextFiles.read(file).lines().map(SeedList::withoutComment);
         return new SeedList(
-                Files.exists(name) ? TextFiles.read(name).strip() : "",
+                FileChecks.Unchecked.exists(name) ? TextFiles.read(name).strip() : "",
                 parse(file.toString(), () -> lines.collect(Collectors.joining(",")))
                         .addresses());
     }
@@ -112,8 +115,14 @@ public class ClusterOptions {
 
     /** The directory of the local cluster, if there is one of that name, whether or not the command has been given seeds. */
     public @Nullable Path localNamed(String name) {
-        boolean exists = Files.exists(directory().resolve(SEEDS_FILE));
-        return exists && readSeeds(directory()).cluster().equals(name) ? directory() : null;
+        try {
+            boolean exists = FileChecks.exists(directory().resolve(SEEDS_FILE));
+            return exists && readSeeds(directory()).cluster().equals(name) ? directory() : null;
+        } catch (AccessDeniedException ofAnotherUser) {
+            return null;
+        } catch (IOException e) {
+            throw new CommandException("cannot read " + directory() + ": " + e);
+        }
     }
 
     public SeedList seeds() {
@@ -123,7 +132,7 @@ public class ClusterOptions {
     /** @param name as a flag gives it, or null. Only a name on the command line overrides the variable */
     public SeedList seedsOf(@Nullable String name) {
         SeedList list = givenSeeds();
-        if (list == null && !Files.exists(directory().resolve(SEEDS_FILE)))
+        if (list == null && !FileChecks.Unchecked.exists(directory().resolve(SEEDS_FILE)))
             throw new CommandException("there is no cluster in " + directory()
                     + ". Give --seeds, or start one with `driftwood cluster up`");
         if (list == null) list = readSeeds(directory());
@@ -145,7 +154,7 @@ public class ClusterOptions {
         if (variable != null) return Path.of(variable);
         if (givenSeeds() != null) return null;
         Path local = directory().resolve(CREDENTIALS_DIRECTORY).resolve(Certificates.OPERATOR);
-        return Files.exists(local) ? local : null;
+        return FileChecks.Unchecked.exists(local) ? local : null;
     }
 
     public Options options() {
@@ -153,20 +162,49 @@ public class ClusterOptions {
     }
 
     /**
-     * The way to the cluster's view server, or null if none is known.
+     * The way to the cluster's view server, or null if none is known. It has the name of the cluster that the command is for, so a server
+     * of any other refuses it.
      *
      * @param address as a flag gives it, or null
      */
     public @Nullable Options viewServer(@Nullable String address) {
-        String named = address != null ? address : fromEnvironment("DRIFTWOOD_VIEWS");
-        if (named != null) {
-            SeedList server = parse(address != null ? "--views" : "DRIFTWOOD_VIEWS", () -> named);
-            String name = server.cluster().isEmpty() && givenSeeds() != null ? seeds().cluster() : server.cluster();
-            return options(new SeedList(name, server.addresses()), credentials());
+        SeedList server = viewServerIn(address);
+        if (server == null) return null;
+        // Only a name on the command line overrides the variables.
+        boolean overrides = address != null && !server.cluster().isEmpty() && seeds == null && given == null;
+        return optionsFor(server, overrides ? server.cluster() : meantName(server));
+    }
+
+    /** The same, for a command that has reached its cluster already. */
+    public @Nullable Options viewServerOf(String cluster, @Nullable String address) {
+        SeedList server = viewServerIn(address);
+        return server == null ? null : optionsFor(server, cluster);
+    }
+
+    private Options optionsFor(SeedList server, String cluster) {
+        return options(new SeedList(cluster, server.addresses()), credentials());
+    }
+
+    private String meantName(SeedList server) {
+        if (givenSeeds() == null && given == null) {
+            String variable = fromEnvironment(SeedList.CLUSTER_VARIABLE);
+            return variable == null
+                    ? server.cluster()
+                    : from(SeedList.CLUSTER_VARIABLE, () -> SeedList.clusterIn(variable));
         }
+        SeedList list = seeds();
+        if (!list.cluster().isEmpty()) return list.cluster();
+        try (Operator operator = Operator.connect(options())) {
+            return operator.cluster();
+        }
+    }
+
+    private @Nullable SeedList viewServerIn(@Nullable String address) {
+        String named = address != null ? address : fromEnvironment("DRIFTWOOD_VIEWS");
+        if (named != null) return parse(address != null ? "--views" : "DRIFTWOOD_VIEWS", () -> named);
         Path local = directory().resolve(VIEWS_DIRECTORY).resolve(VIEWS_ADDRESS_FILE);
-        if (givenSeeds() != null || !Files.exists(local)) return null;
-        return options(parse(local.toString(), () -> TextFiles.read(local).strip()), credentials());
+        if (givenSeeds() != null || !FileChecks.Unchecked.exists(local)) return null;
+        return parse(local.toString(), () -> TextFiles.read(local).strip());
     }
 
     /** Joins as a program, with a lease so short that a command which is killed holds nothing up for long. */

@@ -45,7 +45,7 @@ final class StatusCommand implements Callable<Integer> {
             status = status.withNotices(SpreadAdvice.of(status, cluster.options()));
             if (json) System.out.print(json(status));
             else System.out.print(howToConnect(operator.cluster(), status) + "\n" + StatusText.of(status));
-            if (!json) showViews();
+            if (!json) showViews(operator.cluster());
             warnIfOutOfReach(operator.cluster(), status);
             boolean well =
                     status.ready() && status.settled() && status.problems().isEmpty();
@@ -54,8 +54,8 @@ final class StatusCommand implements Callable<Integer> {
     }
 
     /** The cluster does not depend on them, so they count for nothing in the exit code. */
-    private void showViews() {
-        Options server = cluster.viewServer(viewServer.address);
+    private void showViews(String name) {
+        Options server = cluster.viewServerOf(name, viewServer.address);
         if (server == null) return;
         try {
             System.out.print(

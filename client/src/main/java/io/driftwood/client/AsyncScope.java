@@ -299,6 +299,9 @@ public final class AsyncScope {
         if (Refs.shard(id) == Refs.DIRECTORY || Refs.isName(id))
             throw new BadArgumentException(id + " is not an object's id");
         if (engine.topology().map.isOfLostShard(id)) return CompletableFuture.completedFuture(false);
+        // A view's map is final, so a shard that it lacks was opened afterwards.
+        if (engine.readsSnapshot && engine.topology().map.shard(Refs.shard(id)) == null)
+            return CompletableFuture.completedFuture(false);
         ClientCall call = call().begin(Op.LOCATE);
         call.where(new Where(Where.Kind.HOME, id));
         call.ops.i64(id);

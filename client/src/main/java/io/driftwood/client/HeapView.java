@@ -49,15 +49,16 @@ public final class HeapView implements AutoCloseable {
         return scope.exists(object.objectId()) ? scope.owner.forNext().handle(object.id()) : null;
     }
 
-    /** For collections: throws unless the ids and the numbers of types here mean what they do there. */
+    /** Throws a {@link BadArgumentException} unless this is a view of that cluster, since its latest restore or salvage. */
     public void checkIsOf(Driftwood other) {
         checkIsOf(other.engine());
     }
 
     private void checkIsOf(Engine other) {
         if (other.cluster() != heap.engine().cluster())
-            throw new BadArgumentException("the view of " + instant + " is of another cluster, or from before a"
-                    + " restore or a salvage of this one. It can still be read by its own `heap()`");
+            throw new BadArgumentException(
+                    "the view of " + instant + " is of another cluster, or from before a"
+                            + " restore or a salvage of this one. To read it all the same, declare the types and open the maps in its own `heap()`");
     }
 
     /** For schemas and collections: what stands for one of them in this view, which is made once. */

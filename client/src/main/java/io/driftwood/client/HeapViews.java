@@ -47,6 +47,15 @@ public final class HeapViews {
         return new HeapViews(server.forNewClient());
     }
 
+    /**
+     * For tools: the same server, which then refuses every call unless it is for a cluster of this client's name.
+     *
+     * @see HeapView#checkIsOf
+     */
+    public HeapViews of(Driftwood heap) {
+        return new HeapViews(options.forCluster(heap.engine().program.seeds().name()));
+    }
+
     /** As {@link #take(Duration)}, waiting for up to ten minutes. */
     public HeapView take() {
         return take(PATIENCE);

@@ -280,6 +280,13 @@ public final class Options {
         return changed;
     }
 
+    /** Whichever it has named so far. */
+    Options forCluster(String name) {
+        Options changed = copy();
+        changed.cluster = name;
+        return changed;
+    }
+
     /** For the client of a view, whose server has told the id of its cluster. */
     Options forSnapshotOf(long id) {
         Options changed = copy();

@@ -419,7 +419,9 @@ final class Interpreter {
     private void locate(long ref) {
         int slot = Refs.slot(ref);
         Writer out = results.plain();
-        if (!heap.contains(ref)) out.code(Presence.GONE).i64(Refs.NULL);
+        // V1. Nothing will fill a backup's blank. Its object, if any, was made after the cut.
+        if (!heap.contains(ref) || (mutator.isReadOnly() && heap.isBlank(ref)))
+            out.code(Presence.GONE).i64(Refs.NULL);
         else if (heap.type(slot) == ObjectLayout.FORWARDER)
             out.code(Presence.FORWARDED).i64(state.forwarders.targetOf(ref));
         else out.code(heap.isFrozen(slot) ? Presence.MOVING : Presence.HERE).i64(ref);

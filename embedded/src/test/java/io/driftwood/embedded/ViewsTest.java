@@ -2,6 +2,7 @@ package io.driftwood.embedded;
 
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -17,15 +18,18 @@ import io.driftwood.client.Ref;
 import io.driftwood.client.RefusedException;
 import io.driftwood.client.Scope;
 import io.driftwood.client.ViewEndedException;
+import io.driftwood.client.collections.HeapMap;
 import io.driftwood.client.typed.HeapName;
 import io.driftwood.client.typed.Schema;
 import io.driftwood.client.typed.TypedScope;
 import io.driftwood.server.views.ViewServer;
+import io.driftwood.wire.Refs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
@@ -192,5 +196,81 @@ class ViewsTest {
                 () -> HeapViews.at(Options.seeds(cluster.seeds().getFirst()).deadline(Duration.ofSeconds(3)))
                         .latest());
         assertFails(BadArgumentException.class, "one address", () -> HeapViews.at(cluster.options()));
+    }
+
+    @Test
+    void aViewFindsNoObjectThatWasMadeAfterIt() {
+        // The first reserves blanks, which the later ones fill.
+        for (int i = 0; i < 50; i++) live.transact(tx -> tx.create(Draft.of().longs(0)));
+        try (HeapView view = views.take();
+                Scope scope = view.heap().scope()) {
+            for (int i = 0; i < 50; i++)
+                assertNull(view.find(
+                        scope, live.transact(tx -> tx.create(Draft.of().longs(1)))));
+        }
+    }
+
+    @Test
+    void norOneOnAShardThatWasOpenedAfterIt() {
+        try (HeapView view = views.take();
+                Scope scope = view.heap().scope()) {
+            assertFalse(scope.exists(Refs.of(500, 1, 1)));
+        }
+    }
+
+    @Test
+    void aKeptViewThatCannotBeReadStaysUntilItIsMended() throws IOException {
+        counter("kept", 3);
+        Instant instant = views.takeForOperator();
+        views.keep(instant);
+        cluster.viewServer().stop();
+        Path file = ViewServer.directoryOf(cluster.viewServer().directory(), instant.toEpochMilli())
+                .resolve("shard-1");
+        byte[] sound = Files.readAllBytes(file);
+        Files.write(file, new byte[sound.length]);
+        cluster.viewServer().start();
+        assertFails(RefusedException.class, "is damaged", () -> views.open(instant));
+        cluster.viewServer().stop();
+        Files.write(file, sound);
+        cluster.viewServer().start();
+        try (HeapView view = views.open(instant)) {
+            assertEquals(3, valueIn(view, "kept"));
+        }
+    }
+
+    @Test
+    void anotherClustersViewIsNotTakenForOnesOwn() {
+        try (Quays own = new Quays(heap);
+                EmbeddedCluster other = EmbeddedCluster.start();
+                Quays others = new Quays(other.connect());
+                HeapView view = other.views().take()) {
+            assertFails(BadArgumentException.class, "another cluster", () -> own.map.asOf(view));
+            assertFails(BadArgumentException.class, "another cluster", () -> own.schema.asOf(view));
+            assertFails(BadArgumentException.class, "another cluster", () -> own.map.changes(null, view, change -> {}));
+            assertFails(
+                    BadArgumentException.class,
+                    "of the cluster",
+                    () -> other.views().of(heap).list());
+            assertEquals(
+                    List.of(view.instant()),
+                    other.views().of(others.schema.heap()).list());
+        }
+    }
+
+    private static final class Quays implements AutoCloseable {
+        record Quay(String name) {}
+
+        final Schema schema;
+        final HeapMap<String, Quay> map;
+
+        Quays(Driftwood heap) {
+            schema = Schema.declare(heap, Quay.class);
+            map = HeapMap.open(schema, "quays", String.class, Quay.class);
+        }
+
+        @Override
+        public void close() {
+            map.close();
+        }
     }
 }

@@ -35,6 +35,7 @@ final class MapViews<K, V> {
 
     private Optional<HeapMap<K, V>> find(HeapView view) {
         if (view.heap() == map.streams.schema().heap()) return Optional.of(map);
+        view.checkIsOf(map.streams.schema().heap());
         return view.counterpartOf(this, () -> {
             NamedRoot root = map.streams.opened().name.root();
             try (Scope scope = view.heap().scope()) {
@@ -55,7 +56,6 @@ final class MapViews<K, V> {
 
     @Nullable
     Handle<V> restore(TypedTransaction tx, HeapView view, K key, Restoration how) {
-        view.checkIsOf(map.streams.schema().heap());
         HeapMap<K, V> former = in(view);
         try (TypedScope then = former.streams.schema().scope()) {
             Handle<V> old = former.handle(then, key);

@@ -90,6 +90,7 @@ public final class Schema {
 
     /** The same types in a view, even if that is from before some of them, or of their components, were declared. */
     public Schema asOf(HeapView view) {
+        view.checkIsOf(heap);
         return view.heap() == heap ? this : view.counterpartOf(this, () -> declare(view.heap(), types));
     }
 

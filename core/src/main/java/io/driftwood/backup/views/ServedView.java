@@ -25,6 +25,9 @@ final class ServedView {
 
     long usedNs;
 
+    /** Until then a reader whose connection has broken may come back. */
+    private long awaitedUntilNs;
+
     private final Loop loop;
     private final ViewStore store;
     private @Nullable BackupHeap heap;
@@ -42,6 +45,7 @@ final class ServedView {
         isKept = stored.isKept();
         usedNs = loop.nanoTime();
         retryNs = usedNs;
+        awaitedUntilNs = usedNs;
     }
 
     long instantMs() {
@@ -50,6 +54,14 @@ final class ServedView {
 
     long bytes() {
         return stored.manifest().bytes();
+    }
+
+    void awaitReaderUntil(long timeNs) {
+        if (timeNs - awaitedUntilNs > 0) awaitedUntilNs = timeNs;
+    }
+
+    boolean isBeingRead() {
+        return readers > 0 || loop.nanoTime() - awaitedUntilNs < 0;
     }
 
     /** Null unless it is loaded. */
@@ -63,16 +75,18 @@ final class ServedView {
         return trouble;
     }
 
-    boolean isDamaged() {
-        return isDamaged;
+    /** A kept view can't be taken again, so it stays for an operator to mend or drop, and each reader tries it afresh. */
+    boolean isBeyondUse() {
+        return isDamaged && !isKept;
     }
 
     /** Gives its shards, or else begins to load them. */
     @Nullable
     BackupHeap use() {
         usedNs = loop.nanoTime();
-        if (heap != null || isLoading || isDamaged || usedNs - retryNs < 0) return heap;
+        if (heap != null || isLoading || isBeyondUse() || usedNs - retryNs < 0) return heap;
         isLoading = true;
+        isDamaged = false;
         trouble = "";
         var _ = store.open(stored).thenAccept(this::load).whenComplete((_, failure) -> {
             isLoading = false;

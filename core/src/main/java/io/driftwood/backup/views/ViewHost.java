@@ -17,13 +17,22 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A view server, as its loop sees it: it answers questions, and hands each reader's frames to its view. */
 public final class ViewHost implements Actor {
+    private static final Logger LOG = LoggerFactory.getLogger(ViewHost.class);
     private static final long TICK_NS = 250_000_000;
 
     /** A reader speaks twice a second. One that has been silent for so long holds nothing, though it may come back. */
     private static final long MAX_SILENCE_NS = 60_000_000_000L;
+
+    /** For those who were reading when the server stopped. */
+    private static final long COME_BACK_NS = 2_000_000_000;
+
+    /** Files of credentials that are replaced one by one don't belong together for a moment. */
+    private static final long MAX_DOUBT_NS = 10_000_000_000L;
 
     private static final ViewAnswer WAIT = Kind.WAIT.saying("");
 
@@ -34,6 +43,11 @@ public final class ViewHost implements Actor {
     private final ViewShelf shelf;
     private final ViewSchedule schedule;
     private final Map<Link, Visitor> visitors = new LinkedHashMap<>();
+
+    private long credentialsGoodNs;
+
+    /** Why it serves nobody, or empty. */
+    private String refusal = "";
 
     /** What is known of one connection. */
     private static final class Visitor {
@@ -57,10 +71,25 @@ public final class ViewHost implements Actor {
         this.settings = settings;
         this.cluster = cluster;
         shelf = new ViewShelf(loop, store, settings);
-        found.forEach(shelf::add);
+        for (ViewStore.Stored view : found) shelf.add(view).awaitReaderUntil(loop.nanoTime() + COME_BACK_NS);
+        credentialsGoodNs = loop.nanoTime();
         schedule = new ViewSchedule(loop, store, settings, shelf, this::makeRoom);
-        // Those who were reading when it stopped have a moment to come back, before their views are found too old.
-        loop.schedule(found.isEmpty() ? 0 : 8 * TICK_NS, this::tick);
+        loop.schedule(found.isEmpty() ? 0 : COME_BACK_NS, this::tick);
+    }
+
+    /**
+     * Call it often. A server that can't use its new credentials can't tell which tokens have been withdrawn. Unlike a node, it is in no
+     * check of the cluster, and the cluster does not need it, so it serves nobody.
+     *
+     * @param trouble why it can't, or empty
+     */
+    public void noteCredentials(String trouble) {
+        if (trouble.isEmpty()) credentialsGoodNs = loop.nanoTime();
+        String was = refusal;
+        refusal = loop.nanoTime() - credentialsGoodNs <= MAX_DOUBT_NS
+                ? ""
+                : "the view server can't use its files of credentials, and serves nobody until they are mended. Its log says why";
+        if (was.isEmpty() && !refusal.isEmpty()) LOG.error("No view is served until the credentials are mended");
     }
 
     private void tick() {
@@ -71,7 +100,7 @@ public final class ViewHost implements Actor {
 
     private void tidy() {
         countReaders();
-        shelf.tidy();
+        shelf.tidy(schedule.isOverdue());
     }
 
     private long makeRoom(long bytes) {
@@ -97,7 +126,7 @@ public final class ViewHost implements Actor {
                 schedule.isTaking(),
                 schedule.taken,
                 schedule.failed,
-                schedule.trouble);
+                refusal.isEmpty() ? schedule.trouble : refusal);
     }
 
     @Override
@@ -127,11 +156,12 @@ public final class ViewHost implements Actor {
         if (visitor.isReading && visitor.view != view) throw new MalformedException("a connection is for one view");
         visitor.view = view;
         visitor.isReading = true;
-        BackupHeap heap = view.use();
+        BackupHeap heap = refusal.isEmpty() ? view.use() : null;
         if (heap != null) heap.receive(from, frame);
     }
 
     private ViewAnswer answer(Visitor visitor, Link from, ViewQuestion question) {
+        if (!refusal.isEmpty()) return Kind.REFUSED.saying(refusal);
         if (!isMeant(question.cluster()))
             return Kind.BAD_ARGUMENT.saying(
                     "the views there are of the cluster '" + cluster + "', not '" + question.cluster() + "'");
@@ -182,7 +212,7 @@ public final class ViewHost implements Actor {
     private ViewAnswer open(ServedView view) {
         if (shelf.at(view.instantMs()) == null) return Kind.ENDED.saying(shelf.whyNoneAt(view.instantMs()));
         if (view.use() == null)
-            return view.trouble().isEmpty() || view.isDamaged()
+            return view.trouble().isEmpty() || view.isBeyondUse()
                     ? WAIT
                     : Kind.REFUSED.saying("the server can't load the view: " + view.trouble());
         tidy(); // It has no cache until then.
@@ -197,19 +227,25 @@ public final class ViewHost implements Actor {
                 view.isKept = true;
                 visitor.awaited = store.keep(view.instantMs());
             } else {
-                shelf.end(view, "an operator has dropped it");
-                visitor.awaited = CompletableFuture.completedFuture(true);
+                visitor.awaited = shelf.remove(view, "an operator has dropped it");
             }
         }
         return visitor.awaited.state() == Future.State.SUCCESS
                 ? ViewAnswer.done(status())
-                : waitOrRefuse(visitor.awaited, "the view is kept only until the server stops");
+                : waitOrRefuse(
+                        visitor.awaited,
+                        question.kind() == ViewQuestion.Kind.KEEP
+                                ? "the view is kept only until the server stops"
+                                : "the view has ended, but its files may still be there, and be served after a restart");
     }
 
     @Override
     public void disconnected(Link link) {
         Visitor visitor = visitors.remove(link);
-        BackupHeap heap = visitor == null || visitor.view == null ? null : visitor.view.heap();
+        if (visitor == null || visitor.view == null) return;
+        BackupHeap heap = visitor.view.heap();
+        if (visitor.isReading && (heap == null || !heap.hasLeft(link)))
+            visitor.view.awaitReaderUntil(visitor.heardNs + MAX_SILENCE_NS);
         if (heap != null) heap.disconnected(link);
     }
 

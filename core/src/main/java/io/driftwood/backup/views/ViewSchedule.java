@@ -63,6 +63,11 @@ final class ViewSchedule {
         return taking != null;
     }
 
+    /** Whether the schedule calls for a view that the server does not have yet. */
+    boolean isOverdue() {
+        return settings.every().isPositive() && (taking != null || !trouble.isEmpty() || loop.nanoTime() - dueNs >= 0);
+    }
+
     void takeIfDue() {
         long nowNs = loop.nanoTime();
         boolean isDue = asked != null || (settings.every().isPositive() && nowNs - dueNs >= 0);

@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -73,14 +74,19 @@ final class ViewShelf {
                 + Instant.ofEpochMilli(views.firstKey());
     }
 
-    /** Their readers must just have been counted. */
-    void tidy() {
+    /**
+     * Their readers must just have been counted.
+     *
+     * @param isNextOverdue the latest then stays, since it may be all that is left of a cluster that has failed
+     */
+    void tidy(boolean isNextOverdue) {
         long readCount = all().stream().filter(view -> view.readers > 0).count();
         for (ServedView view : List.copyOf(all())) {
             long ageMs = store.nowMs() - view.instantMs();
-            boolean isOld = !view.isKept && ageMs > settings.keep().toMillis();
-            if (view.isDamaged()) end(view, view.trouble());
-            else if (isOld && view.readers == 0) end(view, "it was older than the server's --keep");
+            boolean isSpared = view.isKept || (isNextOverdue && view.instantMs() == views.lastKey());
+            boolean isOld = !isSpared && ageMs > settings.keep().toMillis();
+            if (view.isBeyondUse()) end(view, view.trouble());
+            else if (isOld && !view.isBeingRead()) end(view, "it was older than the server's --keep");
             else if (isOld && ageMs > settings.hold().toMillis()) end(view, "it was older than the server's --hold");
             else if (view.readers == 0 && loop.nanoTime() - view.usedNs > UNLOAD_AFTER_NS) view.unload();
             var heap = view.heap();
@@ -94,8 +100,9 @@ final class ViewShelf {
      * @throws IllegalStateException if they can't fit
      */
     long makeRoom(long bytes) {
-        List<ServedView> unheld =
-                all().stream().filter(view -> !view.isKept && view.readers == 0).toList();
+        List<ServedView> unheld = all().stream()
+                .filter(view -> !view.isKept && !view.isBeingRead())
+                .toList();
         long room = settings.diskBytes().getAsLong() - bytesOf(all());
         if (room + bytesOf(unheld) < bytes)
             throw new IllegalStateException(
@@ -113,12 +120,23 @@ final class ViewShelf {
         return some.stream().mapToLong(ServedView::bytes).sum();
     }
 
-    void end(ServedView view, String why) {
+    private void end(ServedView view, String why) {
+        var _ = remove(view, why).exceptionally(failure -> {
+            LOG.error(
+                    "The view of {} can't be deleted: {}",
+                    Instant.ofEpochMilli(view.instantMs()),
+                    failure.getMessage());
+            return null;
+        });
+    }
+
+    /** It ends at once. The result completes when no crash can bring it back. */
+    CompletableFuture<?> remove(ServedView view, String why) {
         views.remove(view.instantMs());
         ends.put(view.instantMs(), why);
         if (ends.size() > MAX_REMEMBERED_ENDS) ends.pollFirstEntry();
         view.end();
-        store.delete(view.instantMs());
         LOG.info("The view of {} has ended: {}", Instant.ofEpochMilli(view.instantMs()), why);
+        return store.delete(view.instantMs());
     }
 }

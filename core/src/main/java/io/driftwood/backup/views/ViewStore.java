@@ -32,5 +32,6 @@ public interface ViewStore {
 
     CompletableFuture<?> keep(long instantMs);
 
-    void delete(long instantMs);
+    /** Completes once that is durable. */
+    CompletableFuture<?> delete(long instantMs);
 }

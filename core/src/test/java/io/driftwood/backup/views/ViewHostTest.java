@@ -8,7 +8,9 @@ import io.driftwood.backup.Manifest;
 import io.driftwood.platform.Link;
 import io.driftwood.storage.SteppedLoop;
 import io.driftwood.wire.ClusterMap;
+import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
+import io.driftwood.wire.Writer;
 import io.driftwood.wire.views.ViewAnswer;
 import io.driftwood.wire.views.ViewFrame;
 import io.driftwood.wire.views.ViewQuestion;
@@ -32,6 +34,7 @@ class ViewHostTest implements ViewStore {
     private final List<Caller> callers = new ArrayList<>();
     private ViewHost host = hostWith(0, 1000);
     private boolean isClusterDown;
+    private CompletableFuture<?> deletion = CompletableFuture.completedFuture(true);
 
     private ViewHost hostWith(int everyMinutes, long diskBytes) {
         var settings = new ViewSettings(
@@ -73,6 +76,12 @@ class ViewHostTest implements ViewStore {
             assertNotNull(answer);
             assertEquals(kind, answer.kind());
             assertTrue(answer.text().contains(piece), answer.text());
+        }
+
+        /** Any frame will do, and this one gets no answer. */
+        void read() {
+            Writer frame = ViewFrame.IN_VIEW.begin(new Writer()).i64(START_MS + 1000 * openedSecond());
+            host.receive(this, Reader.of(frame.code(MessageType.PONG).u16(0).toArray()));
         }
 
         void leave() {
@@ -185,6 +194,62 @@ class ViewHostTest implements ViewStore {
         assertEquals("", host.status().trouble());
     }
 
+    @Test
+    void aReaderWhoseConnectionBreaksHasAMinuteToComeBack() {
+        Caller reader = program(Kind.TAKE, 0);
+        runUntil(1300);
+        reader.read();
+        reader.leave();
+        runUntil(1350);
+        assertEquals(List.of(1L), secondsOnDisk());
+        runUntil(1370);
+        assertEquals(List.of(), secondsOnDisk());
+    }
+
+    @Test
+    void theLatestViewStaysWhileNoLaterOneCanBeTaken() {
+        host = hostWith(5, 1000);
+        runUntil(400);
+        isClusterDown = true;
+        runUntil(5000);
+        assertEquals(List.of(301L), secondsOnDisk());
+        isClusterDown = false;
+        runUntil(5100);
+        assertEquals(1, secondsOnDisk().size());
+        assertTrue(secondsOnDisk().getFirst() > 4990);
+    }
+
+    @Test
+    void aDropIsAnsweredOnlyOnceItIsDurable() {
+        Caller taker = program(Kind.TAKE, 0);
+        runUntil(20);
+        taker.leave();
+        deletion = new CompletableFuture<>();
+        Caller dropper = new Caller(Link.Role.OPERATOR, Kind.DROP, 1);
+        runUntil(30);
+        dropper.assertTold(ViewAnswer.Kind.WAIT, "");
+        deletion.completeExceptionally(new IllegalStateException("the disk has failed"));
+        runUntil(31);
+        dropper.assertTold(ViewAnswer.Kind.REFUSED, "the disk has failed");
+    }
+
+    @Test
+    void aServerThatGoesOnDoubtingItsCredentialsServesNobody() {
+        Caller reader = program(Kind.TAKE, 0);
+        runUntil(20);
+        host.noteCredentials("");
+        runUntil(25);
+        host.noteCredentials("node.key is cut short");
+        runUntil(40);
+        assertEquals(1, reader.openedSecond());
+        host.noteCredentials("node.key is cut short");
+        runUntil(41);
+        reader.assertTold(ViewAnswer.Kind.REFUSED, "credentials");
+        host.noteCredentials("");
+        runUntil(42);
+        assertEquals(1, reader.openedSecond());
+    }
+
     @Override
     public long nowMs() {
         return START_MS + loop.nanoTime() / 1_000_000;
@@ -220,7 +285,8 @@ class ViewHostTest implements ViewStore {
     }
 
     @Override
-    public void delete(long instantMs) {
+    public CompletableFuture<?> delete(long instantMs) {
         assertTrue(disk.removeIf(view -> view.instantMs() == instantMs));
+        return deletion;
     }
 }

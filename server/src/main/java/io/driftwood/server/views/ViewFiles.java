@@ -7,14 +7,13 @@ import io.driftwood.server.BackupFiles;
 import io.driftwood.server.OpenShardFile;
 import io.driftwood.server.disk.DirectoryLock;
 import io.driftwood.server.disk.DurableFiles;
+import io.driftwood.server.disk.FileChecks;
 import io.driftwood.server.disk.FileTrees;
 import io.driftwood.server.disk.OwnerOnly;
-import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -86,7 +85,7 @@ final class ViewFiles implements ViewStore, AutoCloseable {
                     found.add(new Stored(
                             Long.parseLong(name.substring(VIEW.length())),
                             new BackupFiles(path).read().manifest(),
-                            Files.exists(path.resolve(KEPT))));
+                            FileChecks.exists(path.resolve(KEPT))));
                 } catch (IllegalArgumentException e) {
                     LOG.error("{} is not served, and stays until you delete it: {}", path, e.getMessage());
                 }
@@ -235,16 +234,14 @@ final class ViewFiles implements ViewStore, AutoCloseable {
     }
 
     @Override
-    public void delete(long instantMs) {
-        cleaner.execute(() -> {
+    public CompletableFuture<?> delete(long instantMs) {
+        return on(cleaner, () -> {
             Path ended = directory.resolve(ENDED);
-            try {
-                FileTrees.delete(ended);
-                DurableFiles.move(directoryOf(directory, instantMs), ended);
-                FileTrees.delete(ended);
-            } catch (IOException e) {
-                LOG.error("The view of {} can't be deleted: {}", Instant.ofEpochMilli(instantMs), e.toString());
-            }
+            FileTrees.delete(ended);
+            Path view = directoryOf(directory, instantMs);
+            if (FileChecks.exists(view)) DurableFiles.move(view, ended);
+            FileTrees.delete(ended);
+            return true;
         });
     }
 
@@ -282,14 +279,23 @@ final class ViewFiles implements ViewStore, AutoCloseable {
     void measureDisk() {
         try (Stream<Path> entries = Files.list(directory)) {
             long ownBytes = entries.filter(path -> path.getFileName().toString().startsWith(VIEW))
-                    .flatMap(view -> Stream.ofNullable(view.toFile().listFiles()))
-                    .flatMap(Stream::of)
-                    .mapToLong(File::length)
+                    .mapToLong(ViewFiles::bytesIn)
                     .sum();
             usualDiskBytes = (Files.getFileStore(directory).getUsableSpace() + ownBytes) / 2;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** One view that can't be read must not keep others from being taken. */
+    private static long bytesIn(Path view) {
+        long bytes = 0;
+        try {
+            for (Path file : FileTrees.list(view)) bytes += Files.size(file);
+        } catch (IOException e) {
+            LOG.warn("{} can't be measured, so the views may get less of the disk: {}", view, e.toString());
+        }
+        return bytes;
     }
 
     static void create(Path directory) throws IOException {

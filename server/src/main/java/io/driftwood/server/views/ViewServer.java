@@ -25,6 +25,8 @@ public final class ViewServer implements AutoCloseable {
         Manifest backUp(BackupRun.Destination to);
     }
 
+    private static final long REVIEW_EVERY_NS = 500_000_000;
+
     private final EventLoop loop;
     private final ViewFiles files;
     private final CompletableFuture<ViewHost> host = new CompletableFuture<>();
@@ -53,7 +55,7 @@ public final class ViewServer implements AutoCloseable {
         try {
             ViewFiles.create(directory);
             server = new ViewServer(loop, new ViewFiles(directory, source, loop));
-            server.serve(cluster, settings);
+            server.serve(cluster, credentials, settings);
             return server;
         } catch (IOException | RuntimeException e) {
             if (server == null) loop.close();
@@ -64,14 +66,21 @@ public final class ViewServer implements AutoCloseable {
         }
     }
 
-    private void serve(String cluster, Function<LongSupplier, ViewSettings> settings) throws IOException {
+    private void serve(String cluster, Credentials credentials, Function<LongSupplier, ViewSettings> settings)
+            throws IOException {
         List<ViewStore.Stored> found = files.find(cluster);
         files.measureDisk();
         ViewSettings chosen = settings.apply(files::usualDiskBytes);
         loop.start(() -> {
             host.complete(new ViewHost(loop, files, chosen, cluster, found));
+            review(credentials);
             return host.join();
         });
+    }
+
+    private void review(Credentials credentials) {
+        host.join().noteCredentials(credentials.trouble());
+        loop.schedule(REVIEW_EVERY_NS, () -> review(credentials));
     }
 
     /** Where a server with that directory has a view, which is a backup like any other. */

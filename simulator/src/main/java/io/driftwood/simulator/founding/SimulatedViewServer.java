@@ -148,7 +148,8 @@ final class SimulatedViewServer implements ViewStore {
     }
 
     @Override
-    public void delete(long instantMs) {
+    public CompletableFuture<?> delete(long instantMs) {
         disk.removeIf(view -> view.instantMs() == instantMs);
+        return CompletableFuture.completedFuture(true);
     }
 }

@@ -67,6 +67,10 @@ class ViewServerTest extends ClusterCase {
             for (String name : List.of("latest_age_seconds ", "stored ", "taken_total ", "failing 0"))
                 assertTrue(metrics.contains("\ndriftwood_views_" + name), metrics);
         }
+        String foreign =
+                " --views " + Files.readString(home.resolve("views/address")).strip()
+                        + " --credentials cluster/credentials/operator";
+        driftwood().fails("views drop " + kept + " --seeds other@127.0.0.1:" + lowestPort() + foreign, "not 'other'");
         assertThrows(BadArgumentException.class, () -> HeapViews.at(server).latest());
         String authority = Files.readString(program.resolve("ca.pem"));
         assertThrows(
