@@ -1,6 +1,6 @@
 package io.driftwood.cli;
 
-import java.nio.file.Files;
+import io.driftwood.server.disk.FileChecks;
 import java.nio.file.Path;
 
 /** Checks on what a shell, a script or a container's manifest hands to a command. */
@@ -21,15 +21,14 @@ final class Arguments {
     static Path path(String text) {
         if (text.isBlank()) throw new IllegalArgumentException("the path is empty");
         Path path = Path.of(text);
-        if (Files.exists(path)) return path;
+        boolean hasControl = text.matches("(?s).*\\p{Cntrl}.*");
+        boolean hasOddEnd = text.matches("[~$\\s\\h\"'\\p{Pi}\\u201E].*|.*[\\s\\h]");
+        if (!(hasControl || hasOddEnd) || FileChecks.Unchecked.exists(path)) return path;
         if (text.equals("~") || text.startsWith("~/")) return path(System.getProperty("user.home") + text.substring(1));
-        if (text.matches("(?s).*\\p{Cntrl}.*"))
+        if (hasControl)
             throw new IllegalArgumentException("the path '" + text.replaceAll("\\p{Cntrl}", "?")
                     + "' has a control character, such as a line's end");
-        if (text.matches("[~$\\s\\h\"'\\p{Pi}\\u201E].*|.*[\\s\\h]"))
-            throw new IllegalArgumentException(
-                    "the path <" + text
-                            + "> begins with a quote, a ~ or a variable, or has a space at one end. Write it out, without that");
-        return path;
+        throw new IllegalArgumentException("the path <" + text
+                + "> begins with a quote, a ~ or a variable, or has a space at one end. Write it out, without that");
     }
 }

@@ -1,12 +1,12 @@
 package io.driftwood.cli;
 
 import io.driftwood.admin.CommandException;
+import io.driftwood.server.disk.FileChecks;
 import io.driftwood.transport.SeedList;
 import io.driftwood.transport.TextFiles;
 import java.io.IOException;
 import java.io.StringReader;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -78,7 +78,7 @@ final class ConfigFile {
         return switch (last.name()) {
             case "data" -> DataDirectory.meantBy(lines, warnings).toString();
             case "credentials" ->
-                !last.literal().isEmpty() && Files.isDirectory(Path.of(last.literal()))
+                !last.literal().isEmpty() && FileChecks.Unchecked.isDirectory(Path.of(last.literal()))
                         ? last.literal()
                         : required(last);
             case "insecure" -> String.valueOf(isOn(last.value()));

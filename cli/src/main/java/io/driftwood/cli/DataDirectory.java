@@ -1,13 +1,16 @@
 package io.driftwood.cli;
 
 import io.driftwood.admin.CommandException;
+import io.driftwood.server.disk.FileChecks;
+import io.driftwood.server.disk.FileTrees;
 import java.io.File;
+import java.io.IOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,7 +57,11 @@ final class DataDirectory {
 
     /** A locale that can't spell a name has never made a directory of it. */
     private static List<Path> asIfTyped(String text) {
-        return new File(text).isDirectory() ? List.of(Path.of(text)) : List.of();
+        try {
+            return List.of(Path.of(text));
+        } catch (InvalidPathException e) {
+            return List.of();
+        }
     }
 
     private static void checkNotLeftIn(@Nullable Path other, Path chosen) {
@@ -73,11 +80,19 @@ final class DataDirectory {
 
     /** A node writes a record each time that it starts. */
     private static boolean hasData(Path directory) {
-        return Stream.of(names(directory.toAbsolutePath())).anyMatch(name -> name.startsWith("record-"));
+        return names(directory.toAbsolutePath()).stream().anyMatch(name -> name.startsWith("record-"));
     }
 
-    private static String[] names(@Nullable Path directory) {
-        return Objects.requireNonNullElse(
-                directory == null ? null : directory.toFile().list(), new String[0]);
+    private static List<String> names(@Nullable Path directory) {
+        try {
+            if (directory == null || !FileChecks.isDirectory(directory)) return List.of();
+            return FileTrees.list(directory).stream()
+                    .map(entry -> String.valueOf(entry.getFileName()))
+                    .toList();
+        } catch (AccessDeniedException ofAnotherUser) {
+            return List.of();
+        } catch (IOException e) {
+            throw new CommandException("cannot read " + directory + ": " + e);
+        }
     }
 }

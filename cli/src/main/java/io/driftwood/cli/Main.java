@@ -12,6 +12,7 @@ import io.driftwood.transport.Address;
 import io.driftwood.transport.SeedList;
 import io.driftwood.wire.Build;
 import io.driftwood.wire.VersionRange;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -159,6 +160,7 @@ public final class Main {
         boolean explained = thrown instanceof CommandException
                 || thrown instanceof IllegalArgumentException
                 || thrown instanceof DriftwoodException
+                || thrown instanceof UncheckedIOException
                 || thrown instanceof StorageException;
         if (explained) line.getErr().println("driftwood: " + thrown.getMessage());
         else thrown.printStackTrace(line.getErr());

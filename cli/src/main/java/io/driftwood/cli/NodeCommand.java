@@ -12,6 +12,7 @@ import io.driftwood.node.SavedCluster;
 import io.driftwood.server.Endpoints;
 import io.driftwood.server.Server;
 import io.driftwood.server.ServerSettings;
+import io.driftwood.server.disk.FileChecks;
 import io.driftwood.server.disk.ReadOnlyDisk;
 import io.driftwood.server.disk.Seal;
 import io.driftwood.server.jvm.JvmTuning;
@@ -25,7 +26,6 @@ import io.driftwood.wire.Site;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -406,7 +406,7 @@ final class NodeCommand implements Runnable {
 
     private static @Nullable String savedHost(Path directory) {
         try {
-            return Files.isDirectory(directory)
+            return FileChecks.isDirectory(directory)
                     ? SavedCluster.hostOn(new ReadOnlyDisk(directory, Seal.measure(directory)))
                     : null;
         } catch (IOException e) {

@@ -8,12 +8,12 @@ import io.driftwood.backup.Manifest;
 import io.driftwood.backup.RestorePlan;
 import io.driftwood.node.NodeSettings;
 import io.driftwood.server.BackupFiles;
+import io.driftwood.server.disk.FileChecks;
 import io.driftwood.server.disk.StagedDirectory;
 import io.driftwood.server.disk.TitledFile;
 import io.driftwood.transport.Address;
 import io.driftwood.transport.SeedList;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
@@ -100,7 +100,7 @@ final class RestoreLayout {
 
     private static void writePlan(RestorePlan plan, Path file) throws IOException {
         // Nodes that were given two plans would be two clusters, of which neither could open.
-        if (Files.exists(file)) throw new CommandException(file + " is there already");
+        if (FileChecks.Unchecked.exists(file)) throw new CommandException(file + " is there already");
         TitledFile.write(file, PLAN_TITLE, plan::write);
         System.out.println("Give each machine " + file + ", which is secret, and these files of the backup:");
         for (String address : plan.addresses())

@@ -4,12 +4,12 @@ import io.driftwood.node.NodeSettings;
 import io.driftwood.server.disk.DataDirectories;
 import io.driftwood.server.disk.DirectoryFormat;
 import io.driftwood.server.disk.DurableFiles;
+import io.driftwood.server.disk.FileChecks;
 import io.driftwood.server.disk.FileTrees;
 import io.driftwood.server.disk.OwnerOnly;
 import io.driftwood.storage.FileFormat;
 import io.driftwood.wire.Reader;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,11 +33,11 @@ public final class BackupConversion {
             Converter converter, Path from, Path to, String name, Set<String> without, boolean allowsKilled)
             throws IOException {
         NodeSettings.checkClusterName(name);
-        if (!Files.isDirectory(from)) throw new ConversionException("there is no directory " + from);
+        if (!FileChecks.isDirectory(from)) throw new ConversionException("there is no directory " + from);
         if (to.toAbsolutePath().normalize().startsWith(from.toAbsolutePath().normalize()))
             throw new ConversionException(to + " is inside the backup");
         Path unfinished = to.resolve(UNFINISHED);
-        if (Files.exists(to) && !FileTrees.list(to).stream().allMatch(unfinished::equals))
+        if (FileChecks.exists(to) && !FileTrees.list(to).stream().allMatch(unfinished::equals))
             throw new ConversionException(to + " is not empty. If this command was interrupted as it ended, empty it");
         List<Path> sources = DataDirectories.under(from);
         if (sources.isEmpty() || sources.contains(from))

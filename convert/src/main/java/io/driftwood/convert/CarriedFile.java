@@ -1,11 +1,11 @@
 package io.driftwood.convert;
 
+import io.driftwood.server.disk.FileChecks;
 import io.driftwood.server.disk.TitledFile;
 import io.driftwood.storage.FileFormat;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Consumer;
 
@@ -31,7 +31,7 @@ enum CarriedFile {
     }
 
     Reader read(Path file) throws IOException {
-        if (!Files.isRegularFile(file)) throw new ConversionException("there is no file " + file);
+        if (!FileChecks.isRegularFile(file)) throw new ConversionException("there is no file " + file);
         TitledFile found = TitledFile.read(file);
         if (!found.title().equals(title()))
             throw new ConversionException(file + " is not a whole " + noun + " that this build has made");

@@ -4,6 +4,7 @@ import io.driftwood.convert.ConversionPlan.Chosen;
 import io.driftwood.convert.ConversionPlan.Share;
 import io.driftwood.convert.LooseEnds.Take;
 import io.driftwood.server.NewFiles;
+import io.driftwood.server.disk.FileChecks;
 import io.driftwood.server.disk.ReadOnlyDisk;
 import io.driftwood.server.disk.Seal;
 import io.driftwood.wire.Reader;
@@ -80,7 +81,7 @@ public final class Converter implements AutoCloseable {
     }
 
     NodeDirectory lock(Path data) throws IOException {
-        if (!Files.isDirectory(data)) throw new ConversionException("there is no directory " + data);
+        if (!FileChecks.isDirectory(data)) throw new ConversionException("there is no directory " + data);
         return new NodeDirectory(data, changes);
     }
 
@@ -118,14 +119,15 @@ public final class Converter implements AutoCloseable {
      */
     public void plan(Path surveys, Set<String> without, String nameIfNone, Path to) throws IOException {
         // Nodes that were given different plans would found different clusters, and each wait for the other's nodes.
-        if (Files.exists(to))
+        if (FileChecks.exists(to))
             throw new ConversionException(
                     to + " exists. Every node must be given the same plan, so delete it only if none has applied it");
-        if (!Files.isDirectory(surveys)) throw new ConversionException("there is no directory " + surveys);
+        if (!FileChecks.isDirectory(surveys)) throw new ConversionException("there is no directory " + surveys);
         List<Survey> all = new ArrayList<>();
         int format = 0;
         try (Stream<Path> files = Files.list(surveys)) {
-            for (Path file : files.filter(Files::isRegularFile).sorted().toList()) {
+            for (Path file :
+                    files.filter(FileChecks.Unchecked::isRegularFile).sorted().toList()) {
                 if (file.getFileName().toString().matches("\\..*|.*\\.draft")) continue;
                 Reader in = CarriedFile.SURVEY.read(file);
                 int its = in.i32();

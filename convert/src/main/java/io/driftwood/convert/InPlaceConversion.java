@@ -3,11 +3,11 @@ package io.driftwood.convert;
 import io.driftwood.node.SavedCluster;
 import io.driftwood.server.disk.DataDirectories;
 import io.driftwood.server.disk.DurableFiles;
+import io.driftwood.server.disk.FileChecks;
 import io.driftwood.storage.FileFormat;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.Reader;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -58,7 +58,7 @@ public final class InPlaceConversion {
     }
 
     private static List<Path> dataUnder(Path top) throws IOException {
-        if (!Files.isDirectory(top)) throw new ConversionException("there is no directory " + top);
+        if (!FileChecks.isDirectory(top)) throw new ConversionException("there is no directory " + top);
         List<Path> found = DataDirectories.withEmptiedUnder(top);
         if (found.isEmpty()) throw new ConversionException(top + " has no node's data");
         return found;
@@ -128,7 +128,7 @@ public final class InPlaceConversion {
             converter.progress.accept(top + " is in the current format already.");
             return;
         }
-        ConversionPlan plan = Files.exists(planFile) ? ConversionPlan.read(CarriedFile.PLAN.read(planFile)) : null;
+        ConversionPlan plan = FileChecks.exists(planFile) ? ConversionPlan.read(CarriedFile.PLAN.read(planFile)) : null;
         if (plan == null || !canResume(plan, without)) plan = surveyAndPlan(planFile, without);
         converter.explain(plan);
         for (NodeDirectory directory : left) {

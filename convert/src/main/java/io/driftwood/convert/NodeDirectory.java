@@ -6,6 +6,7 @@ import io.driftwood.node.SavedCluster;
 import io.driftwood.server.disk.DirectoryFormat;
 import io.driftwood.server.disk.DirectoryLock;
 import io.driftwood.server.disk.DurableFiles;
+import io.driftwood.server.disk.FileChecks;
 import io.driftwood.server.disk.FileTrees;
 import io.driftwood.server.disk.ReadOnlyDisk;
 import io.driftwood.server.disk.Seal;
@@ -74,7 +75,7 @@ final class NodeDirectory implements AutoCloseable {
 
     /** Whether the old files may have begun to move, so that only {@link #switchOver} can go on. */
     boolean isSwitching(int format) throws IOException {
-        return guard().isPresent() && (Files.exists(partial(format)) || Files.exists(kept(format)));
+        return guard().isPresent() && (FileChecks.exists(partial(format)) || FileChecks.exists(kept(format)));
     }
 
     /** Whether a switch, or its undoing, has begun and not ended. */
@@ -102,10 +103,11 @@ final class NodeDirectory implements AutoCloseable {
     /** Whether old files have been put aside, and show no sign that any has been deleted. */
     boolean keepsOldFiles() throws IOException {
         Path kept = kept(formerFormat());
-        if (Files.notExists(kept) || DirectoryFormat.versions(kept).isEmpty()) return false;
+        if (!FileChecks.exists(kept) || DirectoryFormat.versions(kept).isEmpty()) return false;
         // An earlier build's conversion has left none.
         Path inventory = inventory(formerFormat());
-        if (Files.exists(inventory) && !Arrays.equals(Files.readAllBytes(inventory), inventoryOf(kept))) return false;
+        if (FileChecks.exists(inventory) && !Arrays.equals(Files.readAllBytes(inventory), inventoryOf(kept)))
+            return false;
         Seal seal = Seal.read(kept);
         return seal == null || seal.difference(Seal.measure(kept)) == null;
     }
@@ -113,8 +115,8 @@ final class NodeDirectory implements AutoCloseable {
     /** Whether old files have been put aside, and some are gone, or nothing would show it if they were. */
     boolean mayLackOldFiles() throws IOException {
         int format = formerFormat();
-        if (Files.notExists(kept(format))) return false;
-        return !keepsOldFiles() || (Files.notExists(inventory(format)) && Seal.read(kept(format)) == null);
+        if (!FileChecks.exists(kept(format))) return false;
+        return !keepsOldFiles() || (!FileChecks.exists(inventory(format)) && Seal.read(kept(format)) == null);
     }
 
     private static byte[] inventoryOf(Path directory) throws IOException {
@@ -124,14 +126,14 @@ final class NodeDirectory implements AutoCloseable {
     }
 
     /** That of the files which have been put aside, or 0. */
-    private int formerFormat() {
+    private int formerFormat() throws IOException {
         int format = FileFormat.VERSION - 1;
-        while (format > 0 && Files.notExists(kept(format)) && Files.notExists(partial(format))) format--;
+        while (format > 0 && !FileChecks.exists(kept(format)) && !FileChecks.exists(partial(format))) format--;
         return format;
     }
 
     OptionalLong guard() throws IOException {
-        if (Files.notExists(path.resolve(GUARD))) return OptionalLong.empty();
+        if (!FileChecks.exists(path.resolve(GUARD))) return OptionalLong.empty();
         return OptionalLong.of(
                 ByteBuffer.wrap(Files.readAllBytes(path.resolve(GUARD))).getLong(NUMBER_AT));
     }
@@ -155,7 +157,7 @@ final class NodeDirectory implements AutoCloseable {
     /** They would be taken for the sign of a switch that has begun. An operator who has gone back leaves them empty. */
     void checkHasNoKeptFiles(int format) throws IOException {
         for (Path place : List.of(partial(format), kept(format))) {
-            if (Files.exists(place) && !nodesFiles(place).isEmpty())
+            if (FileChecks.exists(place) && !nodesFiles(place).isEmpty())
                 throw new ConversionException(place + " has the files of an earlier conversion. Move them away first");
             DurableFiles.delete(place);
         }
@@ -175,7 +177,7 @@ final class NodeDirectory implements AutoCloseable {
 
     /** Puts the old files aside, and any new ones in their place. It goes on from wherever an earlier call got to. */
     void switchOver(int format) throws IOException {
-        if (Files.notExists(kept(format))) {
+        if (!FileChecks.exists(kept(format))) {
             DurableFiles.createDirectories(partial(format));
             for (Path file : nodesFiles(path)) move(file, partial(format).resolve(file.getFileName()));
             DurableFiles.write(inventory(format), inventoryOf(partial(format)));
@@ -183,7 +185,7 @@ final class NodeDirectory implements AutoCloseable {
             move(partial(format), kept(format));
         }
         Path converted = path.resolve("converted");
-        if (Files.exists(converted)) {
+        if (FileChecks.exists(converted)) {
             for (Path file : nodesFiles(converted)) move(file, path.resolve(file.getFileName()));
             FileTrees.delete(converted);
         }
@@ -198,7 +200,7 @@ final class NodeDirectory implements AutoCloseable {
     /** An operator may have copied the old files back. */
     void checkHasOnePast() throws IOException {
         int format = formerFormat();
-        if (Files.exists(kept(format))
+        if (FileChecks.exists(kept(format))
                 && !nodesFiles(kept(format)).isEmpty()
                 && DirectoryFormat.versions(path).contains(format))
             throw new ConversionException("both " + path + " and " + kept(format) + " have files of format " + format);
@@ -212,7 +214,7 @@ final class NodeDirectory implements AutoCloseable {
      */
     boolean undo(long number) throws IOException {
         int format = formerFormat();
-        boolean hasSwitched = Files.exists(kept(format))
+        boolean hasSwitched = FileChecks.exists(kept(format))
                 && (guard().isPresent()
                         || hasNewFiles()
                         || !nodesFiles(kept(format)).isEmpty());
@@ -220,13 +222,13 @@ final class NodeDirectory implements AutoCloseable {
         writeGuard(number);
         Path undoing = path.resolve("format-" + FileFormat.VERSION + ".undoing");
         if (hasSwitched ? !nodesFiles(path).isEmpty() : hasNewFiles()) DurableFiles.createDirectories(undoing);
-        if (Files.exists(undoing)) {
+        if (FileChecks.exists(undoing)) {
             for (Path file : nodesFiles(path)) move(file, undoing.resolve(file.getFileName()));
             move(undoing, nextUndone());
         }
         // This name says that the files which are in place are old ones too.
         if (hasSwitched) move(kept(format), partial(format));
-        if (Files.exists(partial(format))) {
+        if (FileChecks.exists(partial(format))) {
             for (Path file : nodesFiles(partial(format))) move(file, path.resolve(file.getFileName()));
             DurableFiles.delete(DurableFiles.draftOf(inventory(format)));
             DurableFiles.delete(inventory(format));
@@ -237,10 +239,10 @@ final class NodeDirectory implements AutoCloseable {
         return true;
     }
 
-    private Path nextUndone() {
+    private Path nextUndone() throws IOException {
         String name = "format-" + FileFormat.VERSION + ".undone";
         Path next = path.resolve(name);
-        for (int time = 2; Files.exists(next); time++) next = path.resolve(name + "." + time);
+        for (int time = 2; FileChecks.exists(next); time++) next = path.resolve(name + "." + time);
         return next;
     }
 
@@ -258,7 +260,8 @@ final class NodeDirectory implements AutoCloseable {
 
     private void move(Path from, Path to) throws IOException {
         // A rename would replace it without a word.
-        if (Files.exists(to) && !to.endsWith(GUARD)) throw new ConversionException(to + " is in the way of " + from);
+        if (FileChecks.exists(to) && !to.endsWith(GUARD))
+            throw new ConversionException(to + " is in the way of " + from);
         DurableFiles.move(from, to);
         changes.accept("moved " + from + " to " + to);
     }

@@ -2,12 +2,14 @@ package io.driftwood.convert;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.driftwood.server.disk.FileChecks;
 import io.driftwood.server.disk.FileTrees;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.URISyntaxException;
 import java.net.URL;
 import java.net.URLClassLoader;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -23,9 +25,9 @@ public final class ReleaseJars {
 
     /** @param given a release's archive, unpacked or not, or a checkout of it that has been built */
     static Path in(Path given, ReleasedFormat format, Path scratch) throws IOException {
-        if (Files.notExists(given)) throw new ConversionException("there is no " + given);
+        if (!FileChecks.exists(given)) throw new ConversionException("there is no " + given);
         Path top = given;
-        if (Files.isRegularFile(given)) {
+        if (FileChecks.isRegularFile(given)) {
             top = Files.createDirectory(scratch.resolve("release"));
             run(top, "tar", "-xf", given.toAbsolutePath().toString());
         }
@@ -71,7 +73,7 @@ public final class ReleaseJars {
     public static Path build(Path checkout, String commit, Consumer<String> progress) throws IOException {
         Path releases = Files.createDirectories(checkout.resolve(".driftwood/releases"));
         Path release = releases.resolve(commit);
-        if (Files.notExists(release)) {
+        if (!FileChecks.exists(release)) {
             progress.accept("Building the release at commit " + commit + ", to read its data...");
             Path draft = Files.createTempDirectory(releases, "unpacking");
             Path archive = draft.resolve("sources.tar");
@@ -92,7 +94,8 @@ public final class ReleaseJars {
                     .getCodeSource()
                     .getLocation()
                     .toURI());
-            while (place != null && !(Files.exists(place.resolve(".git")) && Files.exists(place.resolve("driftwood"))))
+            while (place != null
+                    && !(FileChecks.exists(place.resolve(".git")) && FileChecks.exists(place.resolve("driftwood"))))
                 place = place.getParent();
             return place;
         } catch (URISyntaxException e) {
@@ -121,9 +124,10 @@ public final class ReleaseJars {
     }
 
     private static List<Path> list(Path directory) throws IOException {
-        if (!Files.isDirectory(directory) || !Files.isReadable(directory)) return List.of();
-        try (Stream<Path> entries = Files.list(directory)) {
+        try (Stream<Path> entries = FileChecks.isDirectory(directory) ? Files.list(directory) : Stream.empty()) {
             return entries.sorted().toList();
+        } catch (AccessDeniedException ofAnotherUser) {
+            return List.of();
         }
     }
 }

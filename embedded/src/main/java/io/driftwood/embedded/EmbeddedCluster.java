@@ -9,6 +9,7 @@ import io.driftwood.client.Options;
 import io.driftwood.client.RefusedException;
 import io.driftwood.node.NodeSettings;
 import io.driftwood.server.ServerSettings;
+import io.driftwood.server.disk.FileChecks;
 import io.driftwood.server.disk.FileTrees;
 import io.driftwood.transport.Address;
 import io.driftwood.transport.Credentials;
@@ -257,7 +258,7 @@ public final class EmbeddedCluster implements AutoCloseable {
     }
 
     private synchronized void release() {
-        if (!Files.exists(directory)) return;
+        if (!FileChecks.Unchecked.exists(directory)) return;
         clients.forEach(Driftwood::close);
         if (viewServer != null) viewServer.release();
         operator.close();

@@ -6,6 +6,8 @@ import io.driftwood.backup.Manifest;
 import io.driftwood.backup.Manifest.ShardFile;
 import io.driftwood.backup.RestorePlan;
 import io.driftwood.server.disk.DurableFiles;
+import io.driftwood.server.disk.FileChecks;
+import io.driftwood.server.disk.FileTrees;
 import io.driftwood.server.disk.OwnerOnly;
 import io.driftwood.server.disk.Seal;
 import io.driftwood.server.disk.StagedDirectory;
@@ -33,7 +35,6 @@ import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
 
@@ -54,18 +55,18 @@ public record BackupFiles(Path directory) {
 
     /** Whether it has any file of a backup, finished or not. */
     public boolean exists() throws IOException {
-        return Files.isDirectory(directory)
-                && (Files.isRegularFile(directory.resolve(MANIFEST))
-                        || Files.exists(directory.resolve(UNFINISHED))
+        return FileChecks.isDirectory(directory)
+                && (FileChecks.isRegularFile(directory.resolve(MANIFEST))
+                        || FileChecks.exists(directory.resolve(UNFINISHED))
                         || !shardFiles().isEmpty());
     }
 
     private List<Path> shardFiles() throws IOException {
-        try (Stream<Path> entries = Files.list(directory)) {
-            return entries.filter(entry ->
-                            entry.getFileName().toString().matches(SHARD + "\\d+") && Files.isRegularFile(entry))
-                    .toList();
-        }
+        List<Path> files = new ArrayList<>();
+        for (Path entry : FileTrees.list(directory))
+            if (entry.getFileName().toString().matches(SHARD + "\\d+") && FileChecks.isRegularFile(entry))
+                files.add(entry);
+        return files;
     }
 
     public void create() throws IOException {
@@ -84,7 +85,7 @@ public record BackupFiles(Path directory) {
 
     public void append(int shard, byte[] bytes) throws IOException {
         Path file = directory.resolve(SHARD + shard);
-        Files.write(Files.exists(file) ? file : Files.createFile(file, OwnerOnly.FILE), bytes, APPEND);
+        Files.write(FileChecks.exists(file) ? file : Files.createFile(file, OwnerOnly.FILE), bytes, APPEND);
     }
 
     /** What has been appended to it so far. */
@@ -108,7 +109,7 @@ public record BackupFiles(Path directory) {
 
     public Contents read() throws IOException {
         Path path = directory.resolve(MANIFEST);
-        if (!Files.exists(path))
+        if (!FileChecks.exists(path))
             throw new IllegalArgumentException(
                     "the backup is partial: " + directory + " has no `" + MANIFEST + "`, which is written last");
         TitledFile file = TitledFile.read(path);
@@ -124,7 +125,7 @@ public record BackupFiles(Path directory) {
 
     private Path pathOf(ShardFile file) throws IOException {
         Path path = directory.resolve(nameOf(file));
-        if (!Files.exists(path)) throw new IllegalArgumentException("the backup is partial: there is no " + path);
+        if (!FileChecks.exists(path)) throw new IllegalArgumentException("the backup is partial: there is no " + path);
         if (Files.size(path) != file.bytes())
             throw new IllegalArgumentException(path + " is damaged, or of another backup: it has " + Files.size(path)
                     + " bytes, and should have " + file.bytes());

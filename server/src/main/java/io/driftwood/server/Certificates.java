@@ -1,13 +1,13 @@
 package io.driftwood.server;
 
 import io.driftwood.server.disk.DurableFiles;
+import io.driftwood.server.disk.FileChecks;
 import io.driftwood.server.disk.OwnerOnly;
 import io.driftwood.transport.CertificateLife;
 import io.driftwood.transport.Credentials;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
@@ -53,7 +53,7 @@ public final class Certificates {
 
     public static void make(Path directory, Duration life) throws IOException {
         for (String name : new String[] {NODE, PROGRAM, OPERATOR}) {
-            if (Files.exists(directory.resolve(name)))
+            if (FileChecks.exists(directory.resolve(name)))
                 throw new IllegalArgumentException(directory + " already has credentials, and they are never replaced");
         }
         try {

@@ -8,6 +8,7 @@ import io.driftwood.node.Backup;
 import io.driftwood.node.DirectoryCopy;
 import io.driftwood.platform.StillLoop;
 import io.driftwood.server.disk.DataDirectories;
+import io.driftwood.server.disk.FileChecks;
 import io.driftwood.server.disk.OwnerOnly;
 import io.driftwood.server.disk.ReadOnlyDisk;
 import io.driftwood.server.disk.Seal;
@@ -60,7 +61,7 @@ public final class Restore {
     }
 
     private static List<Path> dataDirectories(Path from) throws IOException {
-        if (!Files.isDirectory(from)) throw new IllegalArgumentException("there is no directory " + from);
+        if (!FileChecks.isDirectory(from)) throw new IllegalArgumentException("there is no directory " + from);
         List<Path> found = DataDirectories.under(from);
         if (found.isEmpty() || found.contains(from))
             throw new IllegalArgumentException(from + " must hold a copy of each node's data directory");

@@ -1,5 +1,6 @@
 package io.driftwood.server;
 
+import io.driftwood.server.disk.FileChecks;
 import io.driftwood.server.jvm.MemoryPlan;
 import io.netty.channel.epoll.Epoll;
 import java.io.IOException;
@@ -32,8 +33,9 @@ final class Surroundings {
     private static boolean isInMemory(Path directory) {
         // A new node has yet to make its directory.
         Path existing = directory.toAbsolutePath();
-        while (!Files.exists(existing)) existing = existing.resolve("..").normalize();
         try {
+            while (!FileChecks.exists(existing))
+                existing = existing.resolve("..").normalize();
             return Set.of("tmpfs", "ramfs", "devtmpfs")
                     .contains(Files.getFileStore(existing).type());
         } catch (IOException unknown) {

@@ -263,6 +263,20 @@ class ArchitectureTest {
         assertEquals(Set.of(), wrong);
     }
 
+    /** S6. Each of these gives the same answer after an I/O error as for a missing file. Torture may use only the public client. */
+    @Test
+    void noErrorIsTakenForAMissingFile() {
+        var lenient = Pattern.compile("java\\.nio\\.file\\.Files\\.(exists|notExists|is(?!SameFile|Hidden)\\w+)\\(.*"
+                + "|java\\.io\\.File\\.(exists|isFile|isDirectory|can(Read|Write|Execute)|list|listFiles|length)\\(.*");
+        Set<String> wrong = new TreeSet<>();
+        for (JavaClass from : CLASSES) {
+            if (area(from).equals("torture")) continue;
+            for (JavaAccess<?> access : from.getAccessesFromSelf())
+                if (lenient.matcher(access.getTarget().getFullName()).matches()) wrong.add(access.getDescription());
+        }
+        assertEquals(Set.of(), wrong, "use FileChecks");
+    }
+
     /** They stand for users. They may see only the parts of the wire that the client's own methods return. */
     @Test
     void theExampleAndTheLoadsUseOnlyThePublicClient() {

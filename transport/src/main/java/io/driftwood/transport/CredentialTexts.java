@@ -1,6 +1,6 @@
 package io.driftwood.transport;
 
-import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,9 +29,12 @@ record CredentialTexts(Path directory, List<String> names, List<String> texts) {
     }
 
     private static String read(Path file) {
-        if (Files.notExists(file))
-            throw new IllegalArgumentException("cannot read " + file + "; `driftwood certs` makes it");
-        return TextFiles.read(file);
+        try {
+            return TextFiles.read(file);
+        } catch (IllegalArgumentException e) {
+            if (!(e.getCause() instanceof NoSuchFileException)) throw e;
+            throw new IllegalArgumentException("cannot read " + file + "; `driftwood certs` makes it", e);
+        }
     }
 
     CredentialTexts readAgain() {

@@ -3,6 +3,7 @@ package io.driftwood.admin.local;
 import io.driftwood.admin.ClusterOptions;
 import io.driftwood.admin.CommandException;
 import io.driftwood.server.disk.DurableFiles;
+import io.driftwood.server.disk.FileChecks;
 import io.driftwood.server.disk.FileTrees;
 import io.driftwood.transport.TextFiles;
 import java.io.IOException;
@@ -39,9 +40,9 @@ record ClusterDirectory(Path path) {
     }
 
     private List<Integer> numbers() {
-        if (!Files.isDirectory(path)) return List.of();
+        if (!FileChecks.Unchecked.isDirectory(path)) return List.of();
         try (Stream<Path> entries = Files.list(path)) {
-            return entries.filter(Files::isDirectory)
+            return entries.filter(FileChecks.Unchecked::isDirectory)
                     .map(entry -> entry.getFileName().toString())
                     .filter(entry -> entry.matches(NODE_PREFIX + "[1-9]\\d{0,4}"))
                     .map(entry -> Integer.parseInt(entry.substring(NODE_PREFIX.length())))
@@ -59,20 +60,26 @@ record ClusterDirectory(Path path) {
         if (highestNumber() > size)
             throw new CommandException(path + " has the data of a cluster of " + highestNumber()
                     + " nodes. Start it without --nodes" + remedy);
-        List<String> before =
-                Files.exists(seedsFile()) ? ClusterOptions.readSeeds(path).addresses() : seeds;
+        List<String> before = FileChecks.Unchecked.exists(seedsFile())
+                ? ClusterOptions.readSeeds(path).addresses()
+                : seeds;
         if (!before.equals(seeds))
             throw new CommandException(path + " has the data of a cluster whose seeds are " + String.join(",", before)
                     + ", and only `restore --port` can give it others. Start it without --port" + remedy);
-        if (Files.exists(path.resolve(ClusterOptions.NAME_FILE)) && !isBeingFounded() && !hasData())
+        if (FileChecks.Unchecked.exists(path.resolve(ClusterOptions.NAME_FILE)) && !isBeingFounded() && !hasData())
             throw new CommandException(
                     path + " had a cluster, and no node has any data now. Put the data back" + remedy);
     }
 
     private boolean hasData() {
-        return nodes().stream()
-                .map(node -> node.data().toFile().list())
-                .anyMatch(files -> files != null && files.length > 0);
+        try {
+            for (LocalNode node : nodes())
+                if (FileChecks.isDirectory(node.data())
+                        && !FileTrees.list(node.data()).isEmpty()) return true;
+            return false;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** Returns the cluster's name, which for a new one is like no other's. */
@@ -80,7 +87,7 @@ record ClusterDirectory(Path path) {
         DurableFiles.createDirectories(path);
         DurableFiles.write(seedsFile(), String.join("\n", seeds) + "\n");
         Path nameFile = path.resolve(ClusterOptions.NAME_FILE);
-        if (!Files.exists(nameFile)) {
+        if (!FileChecks.Unchecked.exists(nameFile)) {
             // Data that is there is another release's, or has lost its name. The nodes say which, as they refuse it.
             if (!hasData()) DurableFiles.write(path.resolve(FOUNDING_FILE), "");
             DurableFiles.write(nameFile, "local-" + UUID.randomUUID() + "\n");
@@ -103,9 +110,9 @@ record ClusterDirectory(Path path) {
 
     /** Returns false if the other is no local cluster's. */
     boolean takeOver(ClusterDirectory backup, String name) throws IOException {
-        if (!Files.exists(backup.seedsFile())) return false;
+        if (!FileChecks.Unchecked.exists(backup.seedsFile())) return false;
         Path credentials = backup.path.resolve(ClusterOptions.CREDENTIALS_DIRECTORY);
-        try (Stream<Path> files = Files.exists(credentials) ? Files.walk(credentials) : Stream.empty()) {
+        try (Stream<Path> files = FileChecks.Unchecked.exists(credentials) ? Files.walk(credentials) : Stream.empty()) {
             for (Path file : files.toList())
                 Files.copy(file, path.resolve(backup.path.relativize(file)), StandardCopyOption.COPY_ATTRIBUTES);
         }
@@ -117,7 +124,7 @@ record ClusterDirectory(Path path) {
     }
 
     boolean isBeingFounded() {
-        return Files.exists(path.resolve(FOUNDING_FILE));
+        return FileChecks.Unchecked.exists(path.resolve(FOUNDING_FILE));
     }
 
     /** If a power cut brought the file back, a start on disks that had been lost would found a second cluster. */
@@ -130,7 +137,7 @@ record ClusterDirectory(Path path) {
     }
 
     void wipe() {
-        if (!Files.exists(seedsFile())) return;
+        if (!FileChecks.Unchecked.exists(seedsFile())) return;
         for (int number : numbers()) delete(path.resolve(NODE_PREFIX + number));
         for (String rest : List.of(
                 ClusterOptions.CREDENTIALS_DIRECTORY,

@@ -8,6 +8,7 @@ import io.driftwood.client.Operator;
 import io.driftwood.client.Options;
 import io.driftwood.client.RefusedException;
 import io.driftwood.server.Certificates;
+import io.driftwood.server.disk.FileChecks;
 import io.driftwood.transport.Address;
 import io.driftwood.wire.ClusterStatus;
 import java.io.IOException;
@@ -144,7 +145,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /** The first port of the cluster that ran in a directory, or else the default. */
     public static int earlierPort(Path directory) {
-        if (!Files.exists(directory.resolve(ClusterOptions.SEEDS_FILE))) return ClusterPlan.DEFAULT_PORT;
+        if (!FileChecks.Unchecked.exists(directory.resolve(ClusterOptions.SEEDS_FILE))) return ClusterPlan.DEFAULT_PORT;
         return Address.parse(ClusterOptions.readSeeds(directory).addresses().getFirst())
                 .port();
     }
@@ -181,7 +182,7 @@ public final class LocalCluster implements AutoCloseable {
     public static Optional<String> nameOf(Path directory) {
         Path seeds = directory.resolve(ClusterOptions.SEEDS_FILE);
         try {
-            if (Files.notExists(seeds)) return Optional.empty();
+            if (!FileChecks.Unchecked.exists(seeds)) return Optional.empty();
             return Optional.of(new ClusterDirectory(directory).prepare(Files.readAllLines(seeds)));
         } catch (IOException e) {
             throw new CommandException("cannot use " + directory + ": " + e);
@@ -255,7 +256,7 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     private boolean isSecured() {
-        return Files.exists(plan.directory.resolve(ClusterOptions.CREDENTIALS_DIRECTORY));
+        return FileChecks.Unchecked.exists(plan.directory.resolve(ClusterOptions.CREDENTIALS_DIRECTORY));
     }
 
     private @Nullable Path credentials(String whose) {
@@ -286,7 +287,7 @@ public final class LocalCluster implements AutoCloseable {
     public void start(int number, long memoryBytes) {
         List<String> command = new ArrayList<>();
         // In a session of its own, a node does not get the signals that are meant for this terminal.
-        if (plan.detached && Files.isExecutable(Path.of("/usr/bin/setsid"))) command.add("/usr/bin/setsid");
+        if (plan.detached && FileChecks.Unchecked.exists(Path.of("/usr/bin/setsid"))) command.add("/usr/bin/setsid");
         String listen = plan.delay.isZero() ? address(number) : startProxy(number, command);
         // A program talks to all the nodes, and with no more of the cores than one of them it would refuse its own
         // calls.

@@ -1,10 +1,12 @@
 package io.driftwood.admin.local;
 
 import io.driftwood.admin.CommandException;
+import io.driftwood.server.disk.FileChecks;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -59,14 +61,16 @@ final class LocalProcess {
             long pid = Long.parseLong(noted[0]);
             return ProcessHandle.of(pid)
                     .filter(found -> !noted[1].isEmpty() && birth(pid).equals(noted[1]));
-        } catch (IOException e) {
+        } catch (NoSuchFileException e) {
             return Optional.empty();
+        } catch (IOException e) {
+            throw new CommandException("cannot tell whether the process of " + directory + " is running: " + e);
         }
     }
 
     /** Empty if it has ended. Linux counts from boot, so setting the clock does not change its answer. */
     private static String birth(long pid) {
-        if (!Files.exists(Path.of("/proc/self/stat")))
+        if (!FileChecks.Unchecked.exists(Path.of("/proc/self/stat")))
             return ProcessHandle.of(pid)
                     .flatMap(found -> found.info().startInstant())
                     .map(Object::toString)

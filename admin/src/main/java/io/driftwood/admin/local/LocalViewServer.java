@@ -6,9 +6,9 @@ import io.driftwood.client.HeapViews;
 import io.driftwood.client.RefusedException;
 import io.driftwood.server.Certificates;
 import io.driftwood.server.disk.DurableFiles;
+import io.driftwood.server.disk.FileChecks;
 import io.driftwood.transport.SeedList;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,7 +30,7 @@ public final class LocalViewServer {
 
     /** Whether the cluster has ever had one. */
     public boolean exists() {
-        return Files.isDirectory(directory);
+        return FileChecks.Unchecked.isDirectory(directory);
     }
 
     /** Where its views are. */
@@ -46,9 +46,9 @@ public final class LocalViewServer {
     public String start(int port, String... options) {
         String address = "127.0.0.1:" + port;
         Path credentials = cluster.resolve(ClusterOptions.CREDENTIALS_DIRECTORY);
-        boolean isSecured = Files.exists(credentials);
+        boolean isSecured = FileChecks.Unchecked.exists(credentials);
         List<String> command = new ArrayList<>();
-        if (Files.isExecutable(Path.of("/usr/bin/setsid"))) command.add("/usr/bin/setsid");
+        if (FileChecks.Unchecked.exists(Path.of("/usr/bin/setsid"))) command.add("/usr/bin/setsid");
         command.addAll(
                 LocalProcess.java(LocalNode.optionsIn("/command.options"), "io.driftwood.cli.Main", "views", "serve"));
         command.addAll(List.of("--dir", cluster.toString(), "--data", data().toString()));

@@ -4,7 +4,9 @@ import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -40,7 +42,9 @@ public final class MachineMemory {
     /** A group has these files only if its parent has given it the memory controller. */
     private static List<String> linesOf(Path file) {
         try {
-            return Files.isReadable(file) ? Files.readAllLines(file) : List.of();
+            return Files.readAllLines(file);
+        } catch (NoSuchFileException | AccessDeniedException e) {
+            return List.of();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -1,7 +1,6 @@
 package io.driftwood.server.disk;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,13 +27,13 @@ public final class DataDirectories {
 
     private static void search(Path directory, int depth, List<Path> found, List<Path> emptied) throws IOException {
         List<Path> entries = FileTrees.list(directory);
-        if (entries.stream().anyMatch(DataDirectories::isRecord)) {
+        if (!recordsAmong(entries).isEmpty()) {
             found.add(directory);
         } else if (entries.contains(directory.resolve(DirectoryLock.FILE))
                 && entries.stream().anyMatch(DataDirectories::isPutAside)) {
             emptied.add(directory);
         } else if (depth > 0) {
-            for (Path entry : entries) if (Files.isDirectory(entry)) search(entry, depth - 1, found, emptied);
+            for (Path entry : entries) if (FileChecks.isDirectory(entry)) search(entry, depth - 1, found, emptied);
         }
     }
 
@@ -42,7 +41,11 @@ public final class DataDirectories {
         return String.valueOf(entry.getFileName()).matches("format-\\d+(\\..*)?");
     }
 
-    static boolean isRecord(Path file) {
-        return String.valueOf(file.getFileName()).matches("record-.*\\.[01]") && Files.isRegularFile(file);
+    static List<Path> recordsAmong(List<Path> entries) throws IOException {
+        List<Path> records = new ArrayList<>();
+        for (Path entry : entries)
+            if (String.valueOf(entry.getFileName()).matches("record-.*\\.[01]") && FileChecks.isRegularFile(entry))
+                records.add(entry);
+        return records;
     }
 }

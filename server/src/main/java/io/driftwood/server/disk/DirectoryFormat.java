@@ -6,10 +6,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
-import java.util.stream.Stream;
 
 /** Tells a data directory's format from the stamps of its named records, which every release has had. It only reads. */
 public final class DirectoryFormat {
@@ -35,11 +33,7 @@ public final class DirectoryFormat {
     /** There are several only while it is being converted, and none if it is new. */
     public static NavigableSet<Integer> versions(Path directory) throws IOException {
         NavigableSet<Integer> versions = new TreeSet<>();
-        List<Path> records;
-        try (Stream<Path> files = Files.list(directory)) {
-            records = files.filter(DataDirectories::isRecord).toList();
-        }
-        for (Path record : records) {
+        for (Path record : DataDirectories.recordsAmong(FileTrees.list(directory))) {
             try (InputStream in = Files.newInputStream(record)) {
                 FileFormat.versionOf(in.readNBytes(FileFormat.STAMP_BYTES)).ifPresent(versions::add);
             }

@@ -21,7 +21,7 @@ public final class DurableFiles {
 
     /** @param attributes for that directory alone, and not for any above it that has to be made too */
     public static void createDirectories(Path directory, FileAttribute<?>... attributes) throws IOException {
-        if (Files.isDirectory(directory)) return;
+        if (FileChecks.isDirectory(directory)) return;
         createDirectories(parent(directory));
         Files.createDirectories(directory, attributes);
         sync(parent(directory));

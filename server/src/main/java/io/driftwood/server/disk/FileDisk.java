@@ -282,7 +282,7 @@ public final class FileDisk implements Disk, AutoCloseable {
         long totalBytes = where.getTotalSpace();
         if (totalBytes > 0)
             return new Space(Math.min(totalBytes, Space.UNLIMITED_BYTES), Math.min(freeBytes, Space.UNLIMITED_BYTES));
-        if (!Files.isDirectory(directory)) throw new NoSuchFileException(directory.toString());
+        if (!FileChecks.isDirectory(directory)) throw new NoSuchFileException(directory.toString());
         return Space.UNLIMITED;
     }
 
@@ -293,7 +293,7 @@ public final class FileDisk implements Disk, AutoCloseable {
 
     /** Whether the directory was put back from a copy of a stopped node's, and has not been accepted since. */
     public boolean isCopy() {
-        return Files.exists(directory.resolve(Seal.COPIED_FILE));
+        return patiently(directory, () -> FileChecks.exists(directory.resolve(Seal.COPIED_FILE)));
     }
 
     /** If it fails, or a crash undoes it, the next start only checks again. */

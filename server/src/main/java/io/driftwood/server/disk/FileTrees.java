@@ -21,7 +21,7 @@ public final class FileTrees {
 
     /** Deletes a directory and all that is in it, if it is there. */
     public static void delete(Path tree) throws IOException {
-        if (Files.notExists(tree)) return;
+        if (!FileChecks.exists(tree)) return;
         try (Stream<Path> paths = Files.walk(tree)) {
             for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) Files.delete(path);
         }

@@ -71,7 +71,7 @@ final class FreshCopies {
     /** Returns false if there is none left. It gives up little at a time, since other writers could take whatever is free (S9). */
     private static boolean shrinkReserve(Path directory, long bytes) throws IOException {
         Path reserve = directory.resolve(ReserveFile.FILE);
-        if (Files.notExists(reserve) || Files.size(reserve) == 0) return false;
+        if (!FileChecks.exists(reserve) || Files.size(reserve) == 0) return false;
         try (FileChannel channel = FileChannel.open(reserve, WRITE)) {
             channel.truncate(Math.max(0, channel.size() - bytes) & -FileDisk.BLOCK_BYTES);
             // Some file systems free the blocks only at their next commit.

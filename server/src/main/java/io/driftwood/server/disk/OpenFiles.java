@@ -81,8 +81,8 @@ final class OpenFiles {
         }
     }
 
-    private boolean isKnownToLack(String file) {
-        return Files.isDirectory(directory) && Files.notExists(directory.resolve(file), NOFOLLOW_LINKS);
+    private boolean isKnownToLack(String file) throws IOException {
+        return FileChecks.isDirectory(directory) && !FileChecks.exists(directory.resolve(file), NOFOLLOW_LINKS);
     }
 
     static void read(FileChannel from, long offset, ByteBuffer into) throws IOException {
@@ -140,7 +140,11 @@ final class OpenFiles {
     /** S6. Not if it can't tell, since then the file might not open again. */
     private boolean isReplaced(Open file) {
         Object key = keyOf(file.name);
-        return key == null ? isKnownToLack(file.name) : !key.equals(file.key);
+        try {
+            return key == null ? isKnownToLack(file.name) : !key.equals(file.key);
+        } catch (IOException e) {
+            return false;
+        }
     }
 
     private @Nullable Object keyOf(String file) {
@@ -195,7 +199,7 @@ final class OpenFiles {
         if (write && syncsEveryWrite) options.add(DSYNC);
         if (direct) options.add(directOption());
         // If someone has deleted it, it is made anew, and its name is not durable.
-        boolean isNew = write && !Files.exists(directory.resolve(file));
+        boolean isNew = write && !FileChecks.exists(directory.resolve(file));
         if (isNew) {
             named.remove(file);
             options.add(CREATE_NEW);

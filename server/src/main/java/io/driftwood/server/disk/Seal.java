@@ -134,7 +134,7 @@ public record Seal(String origin, SortedMap<String, Long> sizes) {
     /** F5: whether a stopped node's directory was put back from a copy, and has not been accepted since. */
     public static boolean isCopy(Path directory) throws IOException {
         Seal seal = read(directory);
-        return (seal != null && seal.showsCopy(directory)) || Files.exists(directory.resolve(COPIED_FILE));
+        return (seal != null && seal.showsCopy(directory)) || FileChecks.exists(directory.resolve(COPIED_FILE));
     }
 
     private boolean showsCopy(Path directory) throws IOException {
@@ -142,8 +142,8 @@ public record Seal(String origin, SortedMap<String, Long> sizes) {
     }
 
     /** Whether it is a copy that was incomplete, and has not been accepted as an old disk since. */
-    public static boolean wasIncomplete(Path directory) {
-        return Files.exists(directory.resolve(INCOMPLETE_FILE));
+    public static boolean wasIncomplete(Path directory) throws IOException {
+        return FileChecks.exists(directory.resolve(INCOMPLETE_FILE));
     }
 
     /** F5. Its logs now say for themselves that they are not whole. */
@@ -197,7 +197,7 @@ public record Seal(String origin, SortedMap<String, Long> sizes) {
             DurableFiles.sync(directory);
         }
         // An operator who removes the copy's seal says that this is the node's latest data.
-        if (!isCopy && Files.notExists(directory.resolve(COPIED_FILE))) accept(directory);
+        if (!isCopy && !FileChecks.exists(directory.resolve(COPIED_FILE))) accept(directory);
         if (isCopy) Files.move(file, directory.resolve(COPIED_FILE), ATOMIC_MOVE);
         else Files.deleteIfExists(file);
         if (isRestored) accept(directory);

@@ -28,14 +28,14 @@ final class SetAside {
     /** Call it with the directory locked, and before anything reads it. */
     static void finishIfOrdered(Path data) throws IOException {
         Path unfinished = data.resolve(UNFINISHED);
-        if (Files.notExists(unfinished)) return;
+        if (!FileChecks.exists(unfinished)) return;
         List<Path> files;
         try (Stream<Path> all = Files.list(data)) {
             files = all.filter(SetAside::isToMove).sorted().toList();
         }
         for (Path file : files) DurableFiles.move(file, unfinished.resolve(data.relativize(file)));
         int number = 1;
-        while (Files.exists(data.resolve(PREFIX + number))) number++;
+        while (FileChecks.exists(data.resolve(PREFIX + number))) number++;
         DurableFiles.move(unfinished, data.resolve(PREFIX + number));
         LOG.warn(
                 "This node's data from before the salvage is in {}. It stays there until you delete it",

@@ -57,6 +57,6 @@ public final class StagedDirectory {
     }
 
     private static boolean isEmpty(Path directory) throws IOException {
-        return !Files.exists(directory) || FileTrees.list(directory).isEmpty();
+        return !FileChecks.exists(directory) || FileTrees.list(directory).isEmpty();
     }
 }

@@ -4,6 +4,7 @@ import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import io.driftwood.server.disk.FileChecks;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
@@ -34,7 +35,7 @@ final class LinuxThreads {
     private final MethodHandle setAffinity;
 
     static boolean areVisible() {
-        return Files.isDirectory(TASKS);
+        return FileChecks.Unchecked.isDirectory(TASKS);
     }
 
     LinuxThreads() {

@@ -5,11 +5,11 @@ import io.driftwood.node.LoopCounts;
 import io.driftwood.node.StoredLoad;
 import io.driftwood.node.loops.FrameExchange;
 import io.driftwood.platform.MemoryBudget;
+import io.driftwood.server.disk.FileChecks;
 import io.driftwood.server.disk.ReadOnlyDisk;
 import io.driftwood.server.disk.Seal;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -99,7 +99,7 @@ public final class MaxHeapSize {
 
     private static StoredLoad storedIn(Path data) {
         try {
-            return Files.isDirectory(data)
+            return FileChecks.isDirectory(data)
                     ? StoredLoad.of(new ReadOnlyDisk(data, Seal.measure(data)))
                     : StoredLoad.NONE;
         } catch (IOException e) {
