@@ -1,6 +1,7 @@
 package io.driftwood.embedded;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.client.CallListener;
@@ -14,6 +15,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @WithDriftwood
 @Timeout(120)
@@ -42,5 +45,29 @@ class ManyAppendsTest {
                     LongStream.range(0, count).mapToObj(Event::new).toList(),
                     list.stream(scope).map(HeapEntry::value).toList());
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4, size", "9, size", "4, add", "9, add", "4, stream"})
+    void aTransactionSeesItsAppendThoughOthersFillThePageMeanwhile(int others, String call, Driftwood heap) {
+        Schema schema = Schema.declare(heap, Event.class);
+        TypedScope scope = schema.in(heap.scope(Duration.ofSeconds(60)));
+        HeapList<Event> list = HeapList.create(schema, Event.class, 0, 4);
+        Event own = new Event(-1);
+        AtomicInteger runs = new AtomicInteger();
+        // It throws what it has seen, since then only its reads are validated, and not its append.
+        var seen = assertThrows(
+                IllegalStateException.class,
+                () -> scope.update(tx -> {
+                    list.append(tx, own);
+                    if (runs.getAndIncrement() == 0) for (int i = 0; i < others; i++) list.add(scope, new Event(i));
+                    throw new IllegalStateException(String.valueOf(
+                            switch (call) {
+                                case "size" -> list.get(tx, list.size(tx) - 1);
+                                case "add" -> list.get(tx, list.add(tx, new Event(-2)) - 1);
+                                default -> list.stream(tx).toList().getLast().value();
+                            }));
+                }));
+        assertEquals(own.toString(), seen.getMessage());
     }
 }

@@ -47,6 +47,12 @@ record ListEnd<T>(Schema schema, ListPages pages) {
         @Nullable
         End next;
 
+        /** Others may have filled the page that has its elements, and the end can't then be looked for beyond that. */
+        int firstPageToRead(ListPages pages) {
+            End own = next != null ? next : seen;
+            return own != null ? own.page : pages.fullPages.get();
+        }
+
         @Override
         public CompletableFuture<?> flush() {
             return CompletableFuture.completedFuture(null);
@@ -63,7 +69,7 @@ record ListEnd<T>(Schema schema, ListPages pages) {
     }
 
     long size(TypedTransaction tx) {
-        return indexOf(end(tx, pages.fullPages.get()));
+        return indexOf(end(tx, appendedBy(tx).firstPageToRead(pages)));
     }
 
     /** It goes by the end that this program last saw, so as a rule it is one request. */
@@ -86,7 +92,7 @@ record ListEnd<T>(Schema schema, ListPages pages) {
     long add(TypedTransaction tx, EntryWrite.Value<T> element) {
         Appended own = appendedBy(tx);
         End end = own.next;
-        if (end == null || end.used == pages.pageSize) end = end(tx, end == null ? pages.fullPages.get() : end.page);
+        if (end == null || end.used == pages.pageSize) end = end(tx, own.firstPageToRead(pages));
         appendAt(tx, end, element);
         own.next = new End(end.page, end.used + 1);
         return indexOf(end);
@@ -171,6 +177,8 @@ record ListEnd<T>(Schema schema, ListPages pages) {
             int used =
                     page == null ? pages.initiallyUsed(number) : (int) tx.raw().getLong(page, USED);
             if (used < pages.pageSize) return new End(number, used);
+            // The commit would fail, but a body that throws has only its reads validated, and those hold.
+            if (used > pages.pageSize) throw new ConflictException("others have filled the page that it appended to");
         }
         return new End(MAX_PAGES, 0);
     }
