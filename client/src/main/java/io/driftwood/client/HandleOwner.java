@@ -311,6 +311,12 @@ final class HandleOwner {
         engine.releaseWhenDropped(this);
     }
 
+    /** For a scope that no call will add to: it, and its transactions, last until the JVM has dropped every handle of any of them. */
+    synchronized void keepAllUntilDropped() {
+        keepUntilDropped();
+        for (HandleOwner each = firstAdopted; each != null; each = each.nextAdopted) each.keepUntilDropped();
+    }
+
     void fail() {
         failed = true;
         close();

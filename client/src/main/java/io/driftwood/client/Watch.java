@@ -1,5 +1,6 @@
 package io.driftwood.client;
 
+import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Objects;
@@ -38,7 +39,11 @@ public final class Watch<T extends @Nullable Object> implements AutoCloseable {
     private final Runnable onClose;
 
     private CompletableFuture<Void> worthReading = CompletableFuture.completedFuture(null);
-    private @Nullable Reading<T> given;
+    private @Nullable Reading<T> latest;
+
+    /** Who holds the handles of the value that was given last. Once a later reading has repeated that, only those handles keep it. */
+    private WeakReference<HandleOwner> given = new WeakReference<>(null);
+
     private boolean closed;
 
     /** After a read that must be tried again: when it is worth that, though nothing has told of a change. */
@@ -48,9 +53,9 @@ public final class Watch<T extends @Nullable Object> implements AutoCloseable {
      * @param hash as it was read. The caller may change the value that it is given, until that equals the next
      * @param owner holds the value's handles
      */
-    private record Reading<T extends @Nullable Object>(T value, int hash, Transaction tx, HandleOwner owner) {
-        Reading(T value, Transaction tx, HandleOwner owner) {
-            this(value, Arrays.deepHashCode(new @Nullable Object[] {value}), tx, owner);
+    private record Reading<T extends @Nullable Object>(T value, int hash, HandleOwner owner) {
+        Reading(T value, HandleOwner owner) {
+            this(value, Arrays.deepHashCode(new @Nullable Object[] {value}), owner);
         }
 
         /** After an expiry the same value is given again, since its handles are new. */
@@ -60,6 +65,8 @@ public final class Watch<T extends @Nullable Object> implements AutoCloseable {
                     && Objects.deepEquals(value, earlier.value);
         }
     }
+
+    private record Run<T extends @Nullable Object>(Reading<T> reading, Transaction tx) {}
 
     Watch(Membership membership, long timeoutNs, Function<Transaction, T> query, Runnable onClose) {
         this.membership = membership;
@@ -88,8 +95,8 @@ public final class Watch<T extends @Nullable Object> implements AutoCloseable {
         long endNs = System.nanoTime() + Options.nanos(timeout);
         do {
             awaitReason(endNs - System.nanoTime());
-            Reading<T> reading = read();
-            if (reading != null && accept(reading)) return reading.value;
+            Run<T> run = read();
+            if (run != null && accept(run.reading, run.tx)) return run.reading.value;
         } while (System.nanoTime() - endNs < 0);
         throw new TimeoutException("no change was seen in " + timeout);
     }
@@ -115,13 +122,13 @@ public final class Watch<T extends @Nullable Object> implements AutoCloseable {
     }
 
     /** Null if it must be tried again later. */
-    private @Nullable Reading<T> read() {
+    private @Nullable Run<T> read() {
         Membership.Joined program = membership.usable(timeoutNs);
         HandleOwner owner = HandleOwner.scoped(program.engine());
         try {
             return new Scope(owner, timeoutNs).transact(tx -> {
                 tx.work.forbidChanges();
-                return new Reading<>(query.apply(tx), tx, owner);
+                return new Run<>(new Reading<>(query.apply(tx), owner), tx);
             });
         } catch (RuntimeException | Error e) {
             owner.close();
@@ -140,22 +147,33 @@ public final class Watch<T extends @Nullable Object> implements AutoCloseable {
     }
 
     /** Returns whether the reading is news. */
-    private synchronized boolean accept(Reading<T> reading) {
+    private synchronized boolean accept(Reading<T> reading, Transaction tx) {
         boolean isNews = false;
         try {
-            isNews = !closed && (given == null || !reading.repeats(given));
-            waitFor(reading.tx.untilChanged());
+            isNews = !closed && (latest == null || !reading.repeats(latest));
+            waitFor(tx.untilChanged());
         } finally {
-            if (!isNews) reading.owner.close();
+            // An attempt holds all that it has read, and so all that comes to hang from that.
+            if (!isNews || !ResultHandles.mayBeIn(reading.value)) reading.owner.close();
         }
         retryAtNs = null;
-        if (!isNews) {
+        if (isNews) {
+            letGoOfGiven();
+            given = new WeakReference<>(reading.owner);
+            latest = reading;
+        } else {
             var unused = whileOpen();
-            return false;
+            if (latest != null && !latest.owner.isClosed() && latest.owner.engine.releasesDropped()) {
+                latest.owner.keepAllUntilDropped();
+                latest = reading;
+            }
         }
-        if (given != null) given.owner.close();
-        given = reading;
-        return true;
+        return isNews;
+    }
+
+    private void letGoOfGiven() {
+        HandleOwner owner = given.get();
+        if (owner != null) owner.close();
     }
 
     /** It never waits. */
@@ -163,7 +181,7 @@ public final class Watch<T extends @Nullable Object> implements AutoCloseable {
     public synchronized void close() {
         closed = true;
         worthReading.cancel(false);
-        if (given != null) given.owner.close();
+        letGoOfGiven();
         onClose.run();
     }
 }

@@ -287,4 +287,55 @@ class WatchTest {
         Thread.startVirtualThread(future);
         return future;
     }
+
+    /** A class that nobody can look into, and that may have a handle. */
+    private static final class Finding {
+        final @Nullable Handle<Gauge> gauge;
+
+        Finding(@Nullable Handle<Gauge> gauge) {
+            this.gauge = gauge;
+        }
+
+        @Override
+        public boolean equals(Object other) {
+            return other instanceof Finding;
+        }
+
+        @Override
+        public int hashCode() {
+            return 1;
+        }
+    }
+
+    @Test
+    void aValueThatStaysEqualKeepsWhatItFirstReadOnlyWhileTheCallerHasItsHandles(EmbeddedCluster cluster)
+            throws Exception {
+        Handle<Panel> panel = scope.allocate(Panel.class, new Panel(null));
+        replaceGauge(panel);
+        long before = cluster.awaitCollection();
+        try (Watch<Boolean> plain = schema.watch(tx -> tx.get(panel).gauge() != null);
+                Watch<Finding> opaque =
+                        schema.watch(tx -> new Finding(tx.get(panel).gauge()))) {
+            assertTrue(plain.next());
+            List<Finding> held = new ArrayList<>(List.of(opaque.next()));
+            replaceGauge(panel);
+            for (Watch<?> each : List.of(plain, opaque))
+                assertThrows(TimeoutException.class, () -> each.next(Duration.ofSeconds(2)));
+            System.gc();
+            assertEquals(before + 1, cluster.awaitCollection());
+            try (TypedScope brief = schema.scope()) {
+                assertEquals(new Gauge(7), brief.get(requireNonNull(held.getFirst().gauge)));
+            }
+
+            held.clear();
+            for (int tries = 0; tries < 20 && cluster.awaitCollection() > before; tries++) System.gc();
+            assertEquals(before, cluster.awaitCollection());
+        }
+    }
+
+    private void replaceGauge(Handle<Panel> panel) {
+        try (TypedScope brief = schema.scope()) {
+            brief.set(panel, Panel.GAUGE, brief.allocate(Gauge.class, new Gauge(7)));
+        }
+    }
 }
