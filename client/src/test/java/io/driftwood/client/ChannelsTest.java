@@ -60,6 +60,16 @@ class ChannelsTest {
         assertTrue(result(first));
     }
 
+    @Test
+    void aQueuedSendEndsAtItsDeadlineHoweverShort() {
+        var first = send(0);
+        stage.reply(stage.one(MessageType.WRITE), outcome(Outcome.CHANNEL_FULL));
+        var hasty = stage.heap.scope(Duration.ofMillis(3)).async().send(channel, new byte[] {1});
+        stage.pass(4);
+        failure(ChannelFullException.class, hasty);
+        assertFalse(first.isDone());
+    }
+
     private CompletableFuture<Boolean> sendLargeInTransaction(int number) {
         byte[] message = new byte[200];
         message[199] = (byte) number;

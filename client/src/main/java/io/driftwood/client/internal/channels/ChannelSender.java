@@ -28,6 +28,7 @@ final class ChannelSender {
 
     private static final int MAX_BACKLOG = Limit.WAITING_SENDS.max();
     private static final long POLL_NS = 50 * MS;
+    private static final long POLL_NS_PER_SEND = 2000;
 
     private final ProgramLoop loop;
     private final Dispatcher dispatcher;
@@ -48,7 +49,9 @@ final class ChannelSender {
     private int inFlight;
     private int window = 1;
     private long resumeNs;
-    private boolean polling;
+    /** When the backlog is next looked through, unless it is null. */
+    private @Nullable Long pollAtNs;
+
     private boolean resuming;
 
     /** @param behind the last send that it waits for */
@@ -117,8 +120,18 @@ final class ChannelSender {
 
     private void postpone(OrderedSend send) {
         backlog.add(send);
-        if (!polling) loop.after(POLL_NS, this::poll);
-        polling = true;
+        pollBy(send.request.deadlineNs());
+    }
+
+    /** A long backlog is looked through less often, so that its many deadlines don't take up the loop. */
+    private void pollBy(long deadlineNs) {
+        long delayNs = Math.min(POLL_NS, Math.max(deadlineNs - loop.now(), backlog.size() * POLL_NS_PER_SEND));
+        long atNs = loop.now() + delayNs;
+        if (pollAtNs != null && pollAtNs - atNs <= 0) return;
+        pollAtNs = atNs;
+        loop.after(delayNs, () -> {
+            if (pollAtNs != null && pollAtNs == atNs) poll();
+        });
     }
 
     void ended(OrderedSend send, boolean ran) {
@@ -173,12 +186,16 @@ final class ChannelSender {
     }
 
     private void poll() {
+        pollAtNs = null;
         List<OrderedSend> late = backlog.stream().filter(this::isLate).toList();
         if (!late.isEmpty()) backlog.removeIf(this::isLate);
         for (OrderedSend send : late) dispatcher.fail(send.request, stall);
         resume();
-        polling = !backlog.isEmpty();
-        if (polling) loop.after(POLL_NS, this::poll);
+        long nowNs = loop.now();
+        backlog.stream()
+                .mapToLong(send -> send.request.deadlineNs() - nowNs)
+                .min()
+                .ifPresent(leftNs -> pollBy(nowNs + leftNs));
     }
 
     private boolean isLate(OrderedSend send) {
