@@ -39,9 +39,6 @@ final class Attempt<T extends @Nullable Object> extends Workspace
     /** A wrong guess runs the body again, which costs a slow one far more than to look. */
     private static final long MAX_GUESSER_AGE_NS = 100 * MS;
 
-    /** X18. With fewer, a body that reads one thing after another loses little. */
-    private static final int MIN_READS_TO_READ_AHEAD = 8;
-
     final CompletableFuture<T> outcome = new CompletableFuture<>();
     final boolean retries;
     private final HandleOwner scope;
@@ -74,6 +71,10 @@ final class Attempt<T extends @Nullable Object> extends Workspace
     // X18: the reads of the attempt before it that it is to make ahead, and its own that the next is to.
     private List<Answer> toReadAhead = List.of();
     private List<Answer> forHeir = List.of();
+
+    // How long the attempt before it took to lose, and how long this one has.
+    private long lastTookNs;
+    private long tookNs;
 
     private long startNs;
     private long roomPauseNs;
@@ -119,8 +120,9 @@ final class Attempt<T extends @Nullable Object> extends Workspace
     Attempt<T> next() {
         Attempt<T> next = new Attempt<>(scope, heir == null ? scope.forAttempt() : heir, leases, retries, isInPeek);
         next.inherited = heirsForesight;
-        if (heirsForesight != null) next.foreseen = new ForeseenReads(next, heirsForesight);
+        if (heirsForesight != null) next.foreseen = new ForeseenReads(next, heirsForesight, null);
         else next.toReadAhead = forHeir;
+        next.lastTookNs = tookNs;
         next.under = under;
         next.handles = handles;
         next.committing = committing;
@@ -137,7 +139,7 @@ final class Attempt<T extends @Nullable Object> extends Workspace
     }
 
     private synchronized List<Answer> worthReadingAhead() {
-        if (answers == null || answers.size() < MIN_READS_TO_READ_AHEAD) return List.of();
+        if (answers == null || answers.size() < ForeseenReads.ROUNDS_SAVED) return List.of();
         return answers.stream()
                 .filter(each -> !owner.isUnconfirmed(each.object()))
                 .toList();
@@ -149,7 +151,7 @@ final class Attempt<T extends @Nullable Object> extends Workspace
         List<Answer> earlier = toReadAhead;
         if (earlier.isEmpty()) return null;
         toReadAhead = List.of();
-        return ForeseenReads.readAhead(this, earlier).thenAccept(found -> foreseen = new ForeseenReads(this, found));
+        return ForeseenReads.readAhead(this, earlier, lastTookNs).thenAccept(found -> foreseen = found);
     }
 
     /** The transaction's own time, which stands still while it waits for its first message. */
@@ -522,7 +524,7 @@ final class Attempt<T extends @Nullable Object> extends Workspace
     private CallFuture<Void> awaitTurn(ConflictException conflict) {
         if (contender == null) contender = committing.program.contender(leases::deadlineNs);
         Contender loser = contender;
-        long tookNs = Math.max(0, nowNs() - startNs);
+        tookNs = Math.max(0, nowNs() - startNs);
         String why = String.valueOf(conflict.getMessage());
         CallFuture<Void> turn = new CallFuture<>() {
             @Override

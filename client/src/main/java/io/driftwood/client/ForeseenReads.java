@@ -16,22 +16,44 @@ import org.jspecify.annotations.Nullable;
  * method gives null if the cluster must be asked. No reply has shown these guards to hold, so even an attempt that only reads validates them.
  */
 final class ForeseenReads implements Workspace.Foreseen {
+    /** X18 needs so many reads, and saves at least so many rounds. A body that is slower to ask would have had fresher answers without it. */
+    static final int ROUNDS_SAVED = 8;
+
     private final Workspace work;
     private final Foresight foresight;
 
-    ForeseenReads(Workspace work, Foresight foresight) {
+    /** Null if the answers last. Those of X17 must, since the cluster may not have the objects yet. */
+    private final @Nullable Long lapsesAtNs;
+
+    ForeseenReads(Workspace work, Foresight foresight, @Nullable Long lapsesAtNs) {
         this.work = work;
         this.foresight = foresight;
+        this.lapsesAtNs = lapsesAtNs;
     }
 
-    /** X18: reads all that an earlier attempt did, side by side. It never fails: the body will meet the failure if it asks again. */
-    static CompletableFuture<Foresight> readAhead(Workspace work, List<Answer> earlier) {
+    /**
+     * X18: reads all that an earlier attempt did, side by side. It never fails: the body will meet the failure if it asks again.
+     *
+     * @param patienceNs after this it gives null, since the body may not need a shard that is silent
+     */
+    static CompletableFuture<@Nullable ForeseenReads> readAhead(Workspace work, List<Answer> earlier, long patienceNs) {
+        long beganNs = work.engine.deadline(0);
         Workspace scout = new Workspace(work.owner, work.leases);
         List<Answer> answers = new ArrayList<>();
         scout.answers = answers;
-        return CompletableFuture.allOf(
-                        earlier.stream().map(each -> askAgain(scout, each)).toArray(CompletableFuture[]::new))
-                .handle((none, failure) -> new Foresight(answers));
+        CompletableFuture<?> all = CompletableFuture.allOf(
+                earlier.stream().map(each -> askAgain(scout, each)).toArray(CompletableFuture[]::new));
+        return CompletableFuture.anyOf(all, work.engine.afterUnrefused(patienceNs))
+                .<@Nullable ForeseenReads>handle((none, failure) -> {
+                    if (!all.isDone()) return null;
+                    long nowNs = work.engine.deadline(0);
+                    return new ForeseenReads(work, new Foresight(answers), nowNs + ROUNDS_SAVED * (nowNs - beganNs));
+                });
+    }
+
+    @Override
+    public boolean hasLapsed() {
+        return lapsesAtNs != null && work.engine.deadline(0) - lapsesAtNs >= 0;
     }
 
     private static CompletableFuture<?> askAgain(Workspace work, Answer answer) {
@@ -97,7 +119,7 @@ final class ForeseenReads implements Workspace.Foreseen {
 
     private <T> T noted(Answer answer, T result) {
         synchronized (work) {
-            if (!work.hasEnded) work.note(answer);
+            if (!work.hasEnded && work.keepsAnswer(0)) work.note(answer);
             return result;
         }
     }

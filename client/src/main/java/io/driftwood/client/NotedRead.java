@@ -12,6 +12,8 @@ abstract class NotedRead extends PathRead {
     private static final String LEADER_CHANGED =
             "the shard changed its leader during a read that outlasted its transaction";
 
+    private static final int MAX_KEPT_BESIDE_BYTES = 1024;
+
     final Workspace work;
 
     private NotedRead(Workspace work, Ref object, int field, ReadPath path) {
@@ -31,27 +33,29 @@ abstract class NotedRead extends PathRead {
 
     static CompletableFuture<View> of(Workspace work, Ref object, ReadPath path) {
         work.checkUsable(object);
-        CompletableFuture<View> foreseen = work.foreseen == null ? null : work.foreseen.read(object.id, path);
+        Workspace.Foreseen known = work.foreseen();
+        CompletableFuture<View> foreseen = known == null ? null : known.read(object.id, path);
         if (foreseen != null) return foreseen;
         return new NotedRead(work, object, ITSELF, path) {
             @Override
             void addGuards(@Nullable View tree) {
                 noteAll(tree);
-                if (work.answers != null) work.note(new Answer.Whole(object.id, path, Objects.requireNonNull(tree)));
+                if (work.keepsAnswer(replyBytes))
+                    work.note(new Answer.Whole(object.id, path, Objects.requireNonNull(tree)));
             }
         }.send();
     }
 
     /** The caller has checked the handle. */
     static CompletableFuture<View> of(Workspace workspace, Ref object, SomeFields fields) {
-        CompletableFuture<View> foreseen =
-                workspace.foreseen == null ? null : workspace.foreseen.read(object.id, fields);
+        Workspace.Foreseen known = workspace.foreseen();
+        CompletableFuture<View> foreseen = known == null ? null : known.read(object.id, fields);
         if (foreseen != null) return foreseen;
         return new NotedRead(workspace, object, fields) {
             @Override
             void addGuards(@Nullable View view) {
                 fields.forEachGuard(Objects.requireNonNull(view), guard -> work.add(guard, firstReply));
-                if (work.answers != null) work.note(new Answer.Fields(object.id, fields, view));
+                if (work.keepsAnswer(replyBytes)) work.note(new Answer.Fields(object.id, fields, view));
             }
         }.send();
     }
@@ -59,14 +63,15 @@ abstract class NotedRead extends PathRead {
     /** The caller has checked the handle. */
     static CompletableFuture<@Nullable View> follow(Workspace workspace, Ref object, int field, ReadPath path) {
         long id = object.id;
-        var foreseen = workspace.foreseen == null ? null : workspace.foreseen.follow(id, field, path);
+        Workspace.Foreseen known = workspace.foreseen();
+        var foreseen = known == null ? null : known.follow(id, field, path);
         if (foreseen != null) return foreseen;
         return new NotedRead(workspace, object, field, path) {
             @Override
             void addGuards(@Nullable View tree) {
                 if (tree != null) work.add(new Access.ExpectRef(id, field, tree.id()), firstReply);
                 noteAll(tree);
-                if (work.answers != null && tree != null) work.note(new Answer.Link(id, field, path, tree));
+                if (tree != null && work.keepsAnswer(replyBytes)) work.note(new Answer.Link(id, field, path, tree));
             }
 
             @Override
@@ -93,14 +98,15 @@ abstract class NotedRead extends PathRead {
 
     static CompletableFuture<Lookup> lookUp(Workspace workspace, Ref table, byte[] key, @Nullable ReadPath path) {
         workspace.checkUsable(table);
-        var foreseen = workspace.foreseen == null ? null : workspace.foreseen.lookUp(table.id, key, path);
+        Workspace.Foreseen known = workspace.foreseen();
+        var foreseen = known == null ? null : known.lookUp(table.id, key, path);
         if (foreseen != null) return foreseen;
         NotedRead read = new NotedRead(workspace, table, key, path) {
             @Override
             void addGuards(@Nullable View tree) {
                 work.add(entryAsRead(key), firstReply);
                 noteAll(tree);
-                if (work.answers != null) work.note(new Answer.Entry(table.id, key, path, slot(), tree));
+                if (work.keepsAnswer(replyBytes)) work.note(new Answer.Entry(table.id, key, path, slot(), tree));
             }
         };
         return read.send().thenApply(read::lookup);
@@ -135,9 +141,10 @@ abstract class NotedRead extends PathRead {
     private void note(View view) {
         if (view.isImmutable()) return;
         if (view.type() == ObjectLayout.CHANNEL) throw new BadArgumentException("a transaction cannot read a channel");
-        if (!work.isNewReading(view)) return;
-        Access.ExpectImage reading = view.expectation();
-        work.add(reading, reading.bytes());
+        Access.ExpectImage asRead = view.expectation();
+        // The attempt keeps it to the end, and with it all that came in its reply, and all that was followed from it.
+        View kept = replyBytes > asRead.size() + MAX_KEPT_BESIDE_BYTES ? view.apart() : view;
+        if (work.isNewReading(kept)) work.add(kept == view ? asRead : kept.expectation(), asRead.bytes());
     }
 
     @Override

@@ -46,6 +46,10 @@ class PathRead extends CallFuture<View> {
 
     /** How many of the objects that it has read are mutable. */
     int mutableObjects;
+
+    /** Of all its replies so far. */
+    long replyBytes;
+
     /** The one that the start's own fields came in. */
     byte[] firstReply = ClientCall.NO_BYTES;
 
@@ -210,6 +214,7 @@ class PathRead extends CallFuture<View> {
             if (owner.rootSet.isReleased() && hasEdges) failed(HandleOwner.CLOSED);
             if (hasGivenUp()) return;
             byte[] reply = Arrays.copyOfRange(in.array(), in.position(), in.position() + in.remaining());
+            replyBytes += reply.length;
             if (this == first) holdStart(reply);
             if (mayBeStale()) unconfirmed = answeredBy();
             owner.answered();

@@ -205,6 +205,11 @@ public final class View {
         return Arrays.copyOfRange(bytes, at, at + size());
     }
 
+    /** The object alone, in bytes of its own. */
+    View apart() {
+        return new View(owner, id, shard, image(), 0, ReadPath.NONE);
+    }
+
     boolean hasImageOf(View other) {
         return Arrays.equals(bytes, at, at + size(), other.bytes, other.at, other.at + other.size());
     }

@@ -25,6 +25,12 @@ import org.jspecify.annotations.Nullable;
  * since the body's threads may share it, and the loop adds to its readings.
  */
 class Workspace extends Readings<View> implements ImageBuilder.Maker {
+    /** What a long scan has read is not worth keeping, nor reading again all at once. An heir asks the cluster for the rest. */
+    private static final long MAX_ANSWER_BYTES = 2 << 20;
+
+    /** About what the objects of one answer take, besides its replies. */
+    private static final int BYTES_PER_ANSWER = 256;
+
     final HandleOwner owner;
     final Engine engine;
     final TransactionLeases leases;
@@ -55,6 +61,8 @@ class Workspace extends Readings<View> implements ImageBuilder.Maker {
     @Nullable
     List<Answer> answers;
 
+    private long answeredBytes;
+
     /** It is set before the body begins, if at all. */
     @Nullable
     Foreseen foreseen;
@@ -76,6 +84,9 @@ class Workspace extends Readings<View> implements ImageBuilder.Maker {
 
     /** X17, X18: answers that need no request. Each is null if the cluster must be asked. {@link ForeseenReads} gives them. */
     interface Foreseen {
+        /** Whether they have grown too old to be worth the risk of a conflict. */
+        boolean hasLapsed();
+
         @Nullable
         CompletableFuture<View> read(long id, ReadPath path);
 
@@ -163,6 +174,16 @@ class Workspace extends Readings<View> implements ImageBuilder.Maker {
     final boolean isNewReading(View view) {
         View earlier = setLatest(view.id(), view);
         return earlier == null || !earlier.hasImageOf(view);
+    }
+
+    final @Nullable Foreseen foreseen() {
+        return foreseen == null || foreseen.hasLapsed() ? null : foreseen;
+    }
+
+    /** Counts an answer that came in so many bytes, and says whether to {@link #note} it. */
+    final boolean keepsAnswer(long replyBytes) {
+        answeredBytes += BYTES_PER_ANSWER + replyBytes;
+        return answers != null && answeredBytes <= MAX_ANSWER_BYTES;
     }
 
     final void note(Answer answer) {

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.driftwood.client.ClientMemory;
 import io.driftwood.client.Draft;
 import io.driftwood.client.Driftwood;
+import io.driftwood.client.Options;
 import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
 import io.driftwood.client.RefusedException;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 @WithDriftwood
@@ -89,6 +91,42 @@ class ClientMemoryTest {
             try (TypedScope scope = schema.scope()) {
                 map.putAll(scope, all);
                 assertEquals(all.size(), map.size(scope));
+            }
+        }
+    }
+
+    @Immutable
+    record Document(long pages, byte[] text) {}
+
+    @Test
+    void aTransactionKeepsNoImmutableValueThatItHasRead(EmbeddedCluster cluster) throws Exception {
+        try (Driftwood heap = Driftwood.connect(cluster.options().deadline(Duration.ofMinutes(1)))) {
+            Schema schema = Schema.declare(heap, Document.class);
+            var documents = HeapMap.open(schema, "documents", Integer.class, Document.class);
+            documents.load(
+                    IntStream.range(0, Summer.DOCUMENTS)
+                            .mapToObj(key -> Map.entry(key, new Document(1, new byte[4000]))),
+                    saved -> {});
+            SmallJvm.run(48, Summer.class, cluster.seeds().getFirst());
+            heap.scope().setRoot("documents", null);
+        }
+    }
+
+    static final class Summer {
+        static final int DOCUMENTS = 12_000;
+
+        private Summer() {}
+
+        public static void main(String[] seeds) {
+            try (Driftwood heap = Driftwood.connect(
+                    Options.seeds(seeds).connectTimeout(Duration.ofMinutes(1)).deadline(Duration.ofMinutes(1)))) {
+                Schema schema = Schema.declare(heap, Document.class);
+                var documents = HeapMap.open(schema, "documents", Integer.class, Document.class);
+                long pages = schema.scope()
+                        .transact(tx -> documents.stream(tx)
+                                .mapToLong(entry -> entry.value().pages())
+                                .sum());
+                assertEquals(DOCUMENTS, pages);
             }
         }
     }

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.client.AsyncScope;
 import io.driftwood.client.Draft;
+import io.driftwood.client.Driftwood;
 import io.driftwood.client.ReadPath;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Transaction;
@@ -15,6 +16,7 @@ import io.driftwood.client.View;
 import io.driftwood.simulator.ContentionScene.Calls;
 import io.driftwood.simulator.ContentionScene.Program;
 import java.lang.ref.WeakReference;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -26,6 +28,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** X17 and X18: attempts that know their answers before they ask, in virtual time. */
 class FollowingTest {
@@ -200,6 +204,26 @@ class FollowingTest {
             assertTrue(endedNs.getLast() - endedNs.getFirst() < 30 * MS, endedNs::toString);
             assertEquals(11, scene.await(heap(scene.program).getLong(cells.getFirst(), 0)));
             assertEquals(1, scene.await(heap(scene.program).getLong(cells.getLast(), 0)));
+        }
+    }
+
+    /** Only its first attempt is slow to commit, and so loses. What was read before it had thought would be stale every time. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aBodyThatThinksBeforeItReadsIsNotStarvedByReadingAhead(boolean readsOneFirst) {
+        try (var scene = new ContentionScene(9, MS, 1)) {
+            List<Ref> cells = scene.program.cells;
+            Program rival = scene.new Program("rival", 1);
+            scene.new Calls(rival, heap -> heap.getAndAdd(rival.cells.getFirst(), 0, 1)).by(1, 100 * MS);
+            var runs = new AtomicInteger();
+            Driftwood client = scene.program.client;
+            scene.await(client.scope(Duration.ofSeconds(10))
+                    .async()
+                    .transact(tx -> raiseOneByOne(tx, cells.subList(8, readsOneFirst ? 9 : 8))
+                            .thenCompose(_ -> client.after(Duration.ofMillis(1070)))
+                            .thenCompose(_ -> raiseOneByOne(tx, cells.subList(0, 8)))
+                            .thenCompose(_ -> client.after(Duration.ofMillis(runs.incrementAndGet() == 1 ? 150 : 0)))));
+            assertTrue(runs.get() <= 3, runs::toString);
         }
     }
 
