@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import io.driftwood.admin.ClusterOptions;
 import io.driftwood.admin.CommandException;
 import io.driftwood.admin.json.Json;
+import io.driftwood.cli.MapImport.Check;
 import io.driftwood.client.Driftwood;
 import java.io.FileInputStream;
 import java.io.FileNotFoundException;
@@ -52,9 +53,8 @@ final class ImportCommand implements Runnable {
         String source = isPiped ? "the input" : file.toString();
         try (InputStream in = isPiped ? System.in : new FileInputStream(file.toFile());
                 JsonParser parser = Json.FACTORY.createParser(in);
-                Driftwood heap = cluster.visit();
-                MapLines target = MapLines.open(heap, mapIn(heap))) {
-            System.out.println(new MapImport(target, new EntryInput(parser, source), isWidened, modeFor(target)).run());
+                Driftwood heap = cluster.visit()) {
+            System.out.println(importInto(heap, new EntryInput(parser, source)));
         } catch (FileNotFoundException e) {
             throw new CommandException("can't read " + e.getMessage());
         } catch (IOException e) {
@@ -62,12 +62,20 @@ final class ImportCommand implements Runnable {
         }
     }
 
+    private String importInto(Driftwood heap, EntryInput input) {
+        String opened = mapIn(heap);
+        Check check =
+                !onlyChecks ? Check.NONE : opened.equals(name) ? Check.AGAINST_THE_MAP : Check.AGAINST_AN_EMPTY_ONE;
+        try (MapLines target = MapLines.open(heap, opened)) {
+            return new MapImport(target, input, isWidened, modeFor(target), check).run();
+        }
+    }
+
     /** Only the user knows whether other objects point to a mutable value, and would be left with a stale one. */
     private MapImport.Mode modeFor(MapLines target) {
-        if (onlyChecks) return MapImport.Mode.CHECK;
         if (!target.mayHaveMutableValues()) return MapImport.Mode.REPLACE;
         if (isInPlace) return MapImport.Mode.IN_PLACE;
-        if (replaces || target.isEmpty()) return MapImport.Mode.REPLACE;
+        if (replaces || onlyChecks || target.isEmpty()) return MapImport.Mode.REPLACE;
         throw new CommandException("the values of '" + name + "' are mutable, and other objects may point to them."
                 + " Give --in-place to change those values, or --replace to give the keys new ones, and leave"
                 + " whatever points to the old ones with those.\nNothing was stored.");

@@ -14,6 +14,7 @@ import io.driftwood.client.typed.Handle;
 import io.driftwood.client.typed.HeapTypes.Declared;
 import io.driftwood.client.typed.PlainRecord;
 import io.driftwood.client.typed.TypedScope;
+import io.driftwood.client.typed.TypedTransaction;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -36,6 +37,7 @@ final class MapImport {
     private final EntryInput input;
     private final boolean isWidened;
     private final Mode mode;
+    private final Check check;
     private final ProgressLines progress = new ProgressLines();
     private final LongHashSet keysInLoad = new LongHashSet();
 
@@ -58,19 +60,34 @@ final class MapImport {
             Object key, long keyHash, @Nullable PlainRecord value, String place) {}
 
     enum Mode {
-        CHECK,
         /** Each value is a new object, as after a put. */
         REPLACE,
         /** A key's mutable value stays the same object. Each line is then a transaction, and not part of a load. */
         IN_PLACE
     }
 
-    MapImport(MapLines target, EntryInput input, boolean isWidened, Mode mode) {
+    /** Whether it only checks the lines, and against what. */
+    enum Check {
+        NONE,
+        AGAINST_THE_MAP,
+        /** The map only lends its types to one that is yet to be made, with no entry and no index. */
+        AGAINST_AN_EMPTY_ONE
+    }
+
+    /** Ends a transaction that was only to show whether a line can be stored. */
+    private static final class TriedOut extends RuntimeException {
+        TriedOut() {
+            super(null, null, false, false);
+        }
+    }
+
+    MapImport(MapLines target, EntryInput input, boolean isWidened, Mode mode, Check check) {
         this.target = target;
         this.map = target.map();
         this.input = input;
         this.isWidened = isWidened;
         this.mode = mode;
+        this.check = check;
         scope = target.schema().scope();
     }
 
@@ -78,7 +95,7 @@ final class MapImport {
     String run() {
         try {
             for (Change change = next(); change != null; change = next()) {
-                if (mode != Mode.CHECK) step(change);
+                if (check == Check.NONE) step(change);
                 if (waiting != null) continue;
                 scope.close();
                 scope = target.schema().scope();
@@ -96,7 +113,7 @@ final class MapImport {
     }
 
     private String summary() {
-        String all = mode == Mode.CHECK ? "Checked " + entries(read) + ", and stored nothing." : done() + ".";
+        String all = check != Check.NONE ? "Checked " + entries(read) + ", and stored nothing." : done() + ".";
         if (partial == 0) return all;
         return all + " In " + entries(partial) + ", components are left out. Those keep their values,"
                 + " or for a new key are null, zero or empty.";
@@ -114,7 +131,7 @@ final class MapImport {
         savedOfLoad = 0;
         try {
             if (first.value == null) removed += map.entries.remove(scope, first.key) == null ? 0 : 1;
-            else if (mode == Mode.IN_PLACE) setInPlace(first.key, first.value);
+            else if (mode == Mode.IN_PLACE) storeAlone(first.key, first.value);
             else load(first);
         } catch (DriftwoodException e) {
             String doubt = e.mayHaveTakenEffect()
@@ -126,20 +143,34 @@ final class MapImport {
         }
     }
 
-    private void setInPlace(Object key, PlainRecord value) {
-        scope.update(tx -> {
-            Handle<Classless> held = map.entries.handle(tx, key);
-            // An object's type never changes, so a peek will do, and the import conflicts only on what it reads to
-            // merge.
-            Declared old =
-                    held == null ? null : target.types().of(tx.peek().raw().read(held.ref()));
-            if (held == null || old == null || old.isImmutable()) map.entries.put(tx, key, value);
-            else if (old.number() == value.type().number()) value.setIn(tx.raw(), held.ref());
-            else
-                throw new BadArgumentException("the key's value is a " + old.name() + ", which can't become a "
-                        + value.type().name() + " in place. Remove the key in a line before");
-        });
+    private void storeAlone(Object key, PlainRecord value) {
+        scope.update(tx -> store(tx, key, value));
         stored++;
+    }
+
+    private void store(TypedTransaction tx, Object key, PlainRecord value) {
+        Handle<Classless> held = mode == Mode.IN_PLACE ? map.entries.handle(tx, key) : null;
+        // An object's type never changes, so a peek will do, and the import conflicts only on what it reads to merge.
+        Declared old = held == null ? null : target.types().of(tx.peek().raw().read(held.ref()));
+        if (held == null || old == null || old.isImmutable()) map.entries.put(tx, key, value);
+        else if (old.number() == value.type().number()) value.setIn(tx.raw(), held.ref());
+        else
+            throw new BadArgumentException("the key's value is a " + old.name() + ", which can't become a "
+                    + value.type().name() + " in place. Remove the key in a line before");
+    }
+
+    /** For a line whose fate depends on the stored value. Only a key's first line meets that. */
+    private void tryOut(Object key, long keyHash, @Nullable PlainRecord value) {
+        if (keysInLoad.size() == MAX_LOAD_KEYS) keysInLoad.clear();
+        if (!keysInLoad.add(keyHash) || value == null || (mode == Mode.REPLACE && value.isWhole())) return;
+        try {
+            scope.update(tx -> {
+                store(tx, key, value);
+                throw new TriedOut();
+            });
+        } catch (TriedOut asMeant) {
+            // Nothing has been changed.
+        }
     }
 
     private void load(Change first) {
@@ -188,20 +219,23 @@ final class MapImport {
         crc.update(bytes);
         PlainRecord value = given.value() == null ? null : readerFor(key).record("value", map.valueType, given.value());
         if (value != null) {
-            map.checkGivesDerived(value);
             var _ = value.draft().sizeBytes();
+            if (check != Check.AGAINST_AN_EMPTY_ONE) map.checkIndexesTake(scope, key, value);
         }
+        long keyHash = (crc.getValue() << 32) ^ Arrays.hashCode(bytes);
+        if (check == Check.AGAINST_THE_MAP) tryOut(key, keyHash, value);
         read++;
         if (value != null && !value.isWhole()) partial++;
         showProgress();
-        return new Change(key, (crc.getValue() << 32) ^ Arrays.hashCode(bytes), value, input.place());
+        return new Change(key, keyHash, value, input.place());
     }
 
     /** An id is only a name. It can stand for a handle that the key's value has now, since reading that gives a real one. */
     private ValueReader readerFor(@Nullable Object key) {
         Map<Object, Ref> held = new HashMap<>();
         return new ValueReader(target.types(), isWidened, false, (id, _) -> {
-            Classless now = key == null || !held.isEmpty() ? null : map.entries.get(scope, key);
+            boolean isToRead = held.isEmpty() && check != Check.AGAINST_AN_EMPTY_ONE;
+            Classless now = key == null || !isToRead ? null : map.entries.get(scope, key);
             if (now != null) {
                 ValueWriter writer = MapLines.writer(
                         target.types(),

@@ -328,4 +328,16 @@ class MapViewsTest {
             scope.update(body);
         }
     }
+
+    @Test
+    void theLiveMapHasNoSizeInAViewsScope() {
+        try (var crates = HeapMap.open(schema, "counted", Integer.class, Crate.class);
+                HeapView view = views.take();
+                TypedScope scope = schema.scope();
+                TypedScope then = schema.asOf(view).scope()) {
+            crates.put(scope, 1, crate(1));
+            assertThrows(BadArgumentException.class, () -> crates.size(then));
+            assertEquals(0, crates.asOf(view).size(then));
+        }
+    }
 }

@@ -114,7 +114,7 @@ final class CallOnMap {
 
     private PlainRecord record(String what, @Nullable Object json) {
         PlainRecord value = work.reader().record(what, map.valueType, json);
-        map.checkGivesDerived(value);
+        map.checkIndexesTake(work.context(), null, value);
         return value;
     }
 

@@ -336,4 +336,38 @@ class DataCommandsTest extends SmallCluster {
                             .value());
         }
     }
+
+    @Immutable
+    record Consignment(
+            String customer, List<Leg> legs, @Nullable Handle<Voyage> voyage) {}
+
+    @Test
+    void aCheckPassesOnlyWhatTheImportTakes() throws IOException {
+        Schema schema = Schema.declare(heap, Consignment.class);
+        var byCustomer = Index.of("customer", String.class, Consignment::customer);
+        try (var orders = HeapMap.open(schema, "consignments", String.class, Consignment.class, byCustomer);
+                var scope = schema.scope()) {
+            var leg = new Leg("Hull", "Kiel", 5);
+            var first = new Consignment(
+                    "Acme", List.of(leg), scope.allocate(Voyage.class, new Voyage(1, 1, leg, List.of())));
+            orders.put(scope, "first", first);
+
+            save("{'key':'a','value':{}}", "{'key':'b','value':{'customer':'" + "x".repeat(1100) + "'}}");
+            driftwood().fails("import --check --map consignments in", "line 2 of in", "the index customer");
+            driftwood().succeeds("import --check --map unindexed --like consignments in");
+            driftwood().fails("import --map consignments in", "line 2 of in", "Stored 1 entry");
+
+            save("{'key':'first','value':{'legs':[{'from':'Oslo'}]}}");
+            driftwood().fails("import --check --map consignments in", "line 1 of in", "would lose");
+            save("{'key':'first','gone':true}", "{'key':'first','value':{'legs':[{'from':'Oslo'}]}}");
+            driftwood().succeeds("import --check --map consignments in");
+            save("{'key':'first','value':{'customer':'Birch'}}");
+            driftwood().succeeds("import --check --map consignments in");
+            assertEquals(first, orders.get(scope, "first"));
+
+            export("consignments");
+            driftwood().succeeds("import --check --map consignments in");
+            driftwood().fails("import --check --map unindexed --like consignments in", "is no handle");
+        }
+    }
 }

@@ -26,14 +26,22 @@ record EntryWrite<V>(
         }
     }
 
-    /** A record to make an object of, or an object, or neither, which removes the entry. */
-    record Value<V>(@Nullable V record, @Nullable Handle<V> handle) {
+    /**
+     * A record to make an object of, or an object, or neither, which removes the entry.
+     *
+     * @param mayBeCopied whether a copy of the object will do, if an index can't take the object as it is stored
+     */
+    record Value<V>(@Nullable V record, @Nullable Handle<V> handle, boolean mayBeCopied) {
         static <V> Value<V> of(V record) {
-            return new Value<>(Objects.requireNonNull(record, "a map's value cannot be null"), null);
+            return new Value<>(Objects.requireNonNull(record, "a map's value cannot be null"), null, false);
         }
 
         static <V> Value<V> at(@Nullable Handle<V> handle) {
-            return new Value<>(null, handle);
+            return new Value<>(null, handle, false);
+        }
+
+        static <V> Value<V> like(Handle<V> handle) {
+            return new Value<>(null, handle, true);
         }
 
         V requireRecord() {

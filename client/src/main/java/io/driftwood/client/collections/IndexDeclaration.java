@@ -1,7 +1,6 @@
 package io.driftwood.client.collections;
 
 import io.driftwood.client.WrongTypeException;
-import io.driftwood.client.typed.StoredRecord;
 import java.nio.charset.StandardCharsets;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -23,9 +22,6 @@ import org.jspecify.annotations.Nullable;
  * @param keys see {@link KeyCodec#declaration}
  */
 record IndexDeclaration(String name, @Nullable String from, String keys) {
-    /** From then on no client can run a function, and so none could build a legacy index again once it has been replaced. */
-    static final int PATHS_SINCE_PROTOCOL = 11;
-
     /** The form in which an entry points to the map's value. */
     private static final String VALUES = "values:";
 
@@ -36,17 +32,11 @@ record IndexDeclaration(String name, @Nullable String from, String keys) {
     private static final String FUNCTION = "?";
     private static final Pattern FORM = Pattern.compile("(\\S+)(?: from (\\S+))? by (.*)", Pattern.DOTALL);
 
-    /**
-     * Before paths are in force it gives a legacy index, which the last release's programs can keep up with their functions.
-     *
-     * @param values a specimen. Those programs can't take a key from a component of it that is an {@code Optional}
-     */
-    static IndexDeclaration of(Index<?, ?> index, StoredRecord values, int protocol) {
+    static IndexDeclaration of(Index<?, ?> index) {
         String from = index.isDerived ? null : index.path.component();
-        if (from != null && protocol < PATHS_SINCE_PROTOCOL && values.isOptional(from)) from = null;
-        if (protocol >= PATHS_SINCE_PROTOCOL && (from == null || !index.isCovering))
+        if (from == null || !index.isCovering)
             from = (index.isCovering ? VALUES : KEYS) + (index.isDerived ? DERIVED : "") + index.path;
-        return new IndexDeclaration(index.name, from == null ? FUNCTION : from, index.codec.declaration());
+        return new IndexDeclaration(index.name, from, index.codec.declaration());
     }
 
     static IndexDeclaration parse(String line) {

@@ -1,5 +1,6 @@
 package io.driftwood.client.collections;
 
+import io.driftwood.client.BadArgumentException;
 import io.driftwood.client.DamagedException;
 import io.driftwood.client.DriftwoodException;
 import io.driftwood.client.WrongTypeException;
@@ -70,8 +71,19 @@ record IndexKeys(IndexDeclaration heaps, KeyPath path, KeyShape shape) {
     NavigableSet<byte[]> toWrite(@Nullable StoredObject value, byte[] inMap) {
         if (value != null && heaps.isDerived() && !value.isKnownHere(String.valueOf(path.component())))
             throw new DeclarationException("the map has an index called " + this + " on the derived component " + path
-                    + ", which this program's " + value + " lacks, and so can't compute. Upgrade this program");
+                    + ", which this " + value + " lacks. Upgrade this program, or if it has no classes, work that out"
+                    + " and give it too");
         return toAdd(value, inMap);
+    }
+
+    /** Whether a value has other derived keys as it is stored than as this program reads it. */
+    boolean isStaleIn(@Nullable StoredObject stored, @Nullable StoredObject asRead) {
+        return heaps.isDerived() && !of(stored, Keys.FIRST).equals(of(asRead, Keys.FIRST));
+    }
+
+    DeclarationException stale() {
+        return new DeclarationException("the map has an index called " + this + " on the derived component " + path
+                + ", and this object was stored without that worked out. Put its value, and not its handle");
     }
 
     /** The keys of a value that is to go in. */
@@ -103,6 +115,9 @@ record IndexKeys(IndexDeclaration heaps, KeyPath path, KeyShape shape) {
         } catch (WrongTypeException tooWide) {
             throw new WrongTypeException("this " + value + " does not fit the index '" + this + " by " + heaps.keys()
                     + "': " + tooWide.getMessage() + Widths.REPLACE_IT);
+        } catch (BadArgumentException tooLong) {
+            throw new BadArgumentException(
+                    "this " + value + " does not fit the index " + this + ": " + tooLong.getMessage());
         } catch (DeclarationException lacking) {
             throw new DeclarationException("the map has an index called " + this + ", but " + lacking.getMessage()
                     + ". To write such a value, drop the index");
@@ -131,8 +146,7 @@ record IndexKeys(IndexDeclaration heaps, KeyPath path, KeyShape shape) {
     DeclarationException mismatch() {
         return new DeclarationException("the index " + this + " does not have the keys that " + path + " gives. "
                 + (heaps.isLegacy()
-                        ? "It was built by a function that gave others. Once the cluster's upgrade is finished,"
-                                + " opening the map with the index builds it anew"
+                        ? "It was built by a function that gave others. Opening the map with the index builds it anew"
                         : "An earlier release may have built it. Drop it, and open the map with it again"));
     }
 

@@ -11,7 +11,6 @@ import io.driftwood.client.Ref;
 import io.driftwood.client.Transaction;
 import io.driftwood.client.View;
 import io.driftwood.client.collections.Indexes.Stored;
-import io.driftwood.client.typed.DeclarationException;
 import io.driftwood.client.typed.Fetch;
 import io.driftwood.client.typed.TypedScope;
 import io.driftwood.wire.Limit;
@@ -24,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Builds, replaces and drops a map's {@link Indexes}. Any number of programs may do so at once, or finish the work of one that has died.
  *
- * <p>An index is replaced if it may be from before a loss, or is a legacy index and the upgrade is finished. Its successor has the same
+ * <p>An index is replaced if it may be from before a loss, or is a legacy index. Its successor has the same
  * name, and is ready before the drop begins. So there is always one to search, and writers keep both meanwhile (B5).
  */
 final class IndexUpkeep {
@@ -62,21 +61,13 @@ final class IndexUpkeep {
     }
 
     private void check(TypedScope scope, Index<?, ?> index) {
-        if (index.isDerived && heap.protocol() < IndexDeclaration.PATHS_SINCE_PROTOCOL)
-            throw new DeclarationException("the index " + index + " is derived, which programs of the last release"
-                    + " would not heed. Finish the cluster's upgrade first");
         indexes.checkTypes(scope, index);
         Stored latest = indexes.latest(index.name);
-        // Under the last release's protocol a legacy index is replaced only after a loss, and then by its like.
-        if (latest != null && !isObsolete(latest)) latest.keysFor(index);
-    }
-
-    private boolean isObsolete(Stored index) {
-        return index.declaration().isLegacy() && heap.protocol() >= IndexDeclaration.PATHS_SINCE_PROTOCOL;
+        if (latest != null && !latest.declaration().isLegacy()) latest.keysFor(index);
     }
 
     private boolean needsSuccessor(@Nullable Stored index) {
-        return index == null || isObsolete(index) || indexes.mayLackEntries(index);
+        return index == null || index.declaration().isLegacy() || indexes.mayLackEntries(index);
     }
 
     private boolean isSound(@Nullable Stored index) {
@@ -163,7 +154,7 @@ final class IndexUpkeep {
                 tx.create(
                         Place.anywhere(),
                         TreeNode.draft(Parts.INDEX_NODE, Indexes.BUILDING, Keys.FIRST, List.of(), Keys.END)));
-        tx.setBytes(header, field, indexes.declarationOf(index).toBytes());
+        tx.setBytes(header, field, IndexDeclaration.of(index).toBytes());
     }
 
     /** It throws before the leaf has the index's bit, so a value that the index can't take can still be removed or replaced. */

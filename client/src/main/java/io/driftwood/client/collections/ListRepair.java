@@ -44,9 +44,6 @@ import org.slf4j.LoggerFactory;
 final class ListRepair {
     private static final Logger LOG = LoggerFactory.getLogger(HeapList.class);
 
-    /** An older program takes a header with one more field for no list at all. */
-    private static final int NOTES_ERA_SINCE_PROTOCOL = 11;
-
     private final Driftwood heap;
     private final Duration deadline;
     private final View header;
@@ -100,7 +97,7 @@ final class ListRepair {
                 new Link(header.ref(), 2, header.getRef(2), FAN_OUT, FAN_OUT * FAN_OUT),
                 new Link(header.ref(), 1, header.getRef(1), 1, FAN_OUT),
                 new Link(header.ref(), 0, header.getRef(0), 0, 1)));
-        if (mayWrite && heap.protocol() >= NOTES_ERA_SINCE_PROTOCOL) noteEra();
+        if (mayWrite) noteEra();
         return end;
     }
 

@@ -1,7 +1,9 @@
 package io.driftwood.client.collections;
 
+import io.driftwood.client.Draft;
 import io.driftwood.client.ReadPath;
 import io.driftwood.client.View;
+import io.driftwood.client.typed.Classless;
 import io.driftwood.client.typed.Context;
 import io.driftwood.client.typed.Schema;
 import io.driftwood.client.typed.TypedScope;
@@ -31,6 +33,8 @@ record MapStreams<K, V>(
         Supplier<Source> sources =
                 context instanceof TypedScope ? () -> scopeForPage(source.deadline(), Name.NONE) : () -> source;
         Merger of = opened.get(context).merger();
+        // The pages' own scopes would not notice that the caller's is of a view, or of another client.
+        var unused = source.keep(of.tree.root);
         try (SideBySide scan = Parts.exclusively(
                 context,
                 () -> new SideBySide(
@@ -59,17 +63,19 @@ record MapStreams<K, V>(
                 .stream(item -> entry(item, Index.inMapAt(item.key())));
     }
 
-    /** What the index would give if it were built now. */
+    /** What the index would give if it were built now. Nothing can be rewritten in a view, so a derived key is as the value reads. */
     private <I> Stream<HeapEntry<K, V>> findByScan(Context context, Index<V, I> index, Range<I> range) {
         Indexes indexes = opened.get(context).indexes();
         indexes.checkTypes(context, index);
-        IndexKeys keys = Objects.requireNonNull(IndexKeys.of(indexes.declarationOf(index), index));
+        IndexKeys keys = Objects.requireNonNull(IndexKeys.of(IndexDeclaration.of(index), index));
+        boolean isComputed = index.isDerived && type != Classless.class;
         Scan.Bounds bounds = new Widths(index.codec, keys.heaps()).boundsOf(range);
         NavigableMap<byte[], Scan.Item> hits = new TreeMap<>(Keys.ORDER);
         scanAll(context, valuePath).stream(item -> item).forEach(item -> {
             View value = Objects.requireNonNull(item.value());
             if (indexes.isOfAnotherRecord(context, value)) return;
-            for (byte[] key : indexes.keysOf(item.source(), keys, value, item.key()))
+            Draft asRead = isComputed ? schema.encode(entry(item, 0).value()) : null;
+            for (byte[] key : indexes.keysOf(item.source(), keys, isComputed ? null : value, asRead, item.key()))
                 if (bounds.contains(key)) hits.put(key, item);
         });
         return (bounds.isDescending() ? hits.descendingMap() : hits)

@@ -66,8 +66,9 @@ final class MapViews<K, V> {
             Handle<V> current = map.handle(tx, key);
             Ref ref = new ValueRestorer(tx, view, then, how).restore(old.ref(), Handle.refOf(current));
             Handle<V> restored = Handle.of(old.type(), ref);
-            if (!Objects.equals(restored, current)) map.put(tx, key, restored);
-            return restored;
+            if (Objects.equals(restored, current)) return restored;
+            map.write(tx, key, EntryWrite.ALWAYS, EntryWrite.Value.like(restored));
+            return map.handle(tx, key);
         }
     }
 }

@@ -117,22 +117,15 @@ public final class PlainMap implements AutoCloseable {
         return keys.codec().encode(key);
     }
 
-    /** The write would find out too, but could not say which of many values it is. */
-    public void checkGivesDerived(PlainRecord value) {
-        if (firstUnkeptBy(value) == null) return;
-        readIndexes();
-        IndexDeclaration index = firstUnkeptBy(value);
-        if (index != null)
-            throw new DeclarationException("the index " + index.name() + " is on the derived component " + index.path()
-                    + ", so work that out and give it too");
-    }
-
-    private @Nullable IndexDeclaration firstUnkeptBy(PlainRecord value) {
-        for (IndexDeclaration index : indexes.values()) {
-            KeyPath path = index.isDerived() ? index.path() : null;
-            if (path != null && !value.gives(String.valueOf(path.component()))) return index;
-        }
-        return null;
+    /**
+     * Throws unless the map's indexes can take the value. The write would find out too, but could not say which of many values it is.
+     *
+     * @param key counts towards the bytes of the value's index keys, unless it is null
+     */
+    public void checkIndexesTake(Context context, @Nullable Object key, PlainRecord value) {
+        OpenedMap<Classless> parts = entries.streams.opened().get(context);
+        parts.indexes()
+                .checkTake(context, value.draft(), parts.tree().keyFor(key == null ? new byte[0] : bytesOf(key)));
     }
 
     private void readIndexes() {

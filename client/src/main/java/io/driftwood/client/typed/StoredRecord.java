@@ -34,12 +34,6 @@ public final class StoredRecord {
                 + components.stream().map(Component::name).toList());
     }
 
-    /** For a sealed interface's specimen, it is enough that one of its records has it so. */
-    public boolean isOptional(String component) {
-        return components.stream()
-                .anyMatch(each -> each.name().equals(component) && each.type().startsWith(StoredValue.OPTIONAL));
-    }
-
     @Override
     public String toString() {
         return name;

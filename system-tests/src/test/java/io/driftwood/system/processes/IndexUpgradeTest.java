@@ -18,6 +18,7 @@ import io.driftwood.client.typed.Immutable;
 import io.driftwood.client.typed.Schema;
 import io.driftwood.client.typed.TypedScope;
 import io.driftwood.convert.ReleaseJars;
+import io.driftwood.embedded.OpenBackup;
 import io.driftwood.system.Commands;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -79,6 +80,14 @@ class IndexUpgradeTest extends ClusterCase {
         nodes.start(List.of(release.resolve("driftwood").toString(), "node"), NAME, 1, 2, 3);
         succeed(release, "init", "--cluster", NAME, "--seeds", nodes.seeds());
         end(startEarlierProgram(nodes, "orders"));
+        succeed(
+                release,
+                "backup",
+                "--seeds",
+                nodes.seeds(),
+                "--to",
+                directory().resolve("backup").toString());
+        searchTheBackupByADerivedIndex();
         Path next = ReleaseJars.build(Path.of("..").toRealPath(), NEXT_RELEASE, System.out::println);
         restartAll(nodes, List.of(next.resolve("driftwood").toString(), "node"));
         succeed(next, "finish-upgrade", "--seeds", nodes.seeds());
@@ -107,6 +116,15 @@ class IndexUpgradeTest extends ClusterCase {
         awaitProgress(load);
         isOver.set(true);
         load.join();
+    }
+
+    private void searchTheBackupByADerivedIndex() {
+        Index<Order, Integer> derived = Index.derived("derived", Integer.class, Order::bay);
+        try (OpenBackup backup = OpenBackup.open(directory().resolve("backup"))) {
+            Schema schema = Schema.declare(backup.heap(), Order.class);
+            var orders = HeapMap.open(schema, "orders", Integer.class, Order.class, derived);
+            compare(schema.scope(), orders, derived, 1, it -> it.bay == 1);
+        }
     }
 
     private static void restartAll(Deployment nodes, List<String> launcher) throws IOException {
