@@ -82,9 +82,8 @@ final class Orphans {
         return new Top(refs.getLong(start), types.getInt(bodyOf(start)), objectsAndBytes[0], objectsAndBytes[1]);
     }
 
-    /** False of the forwarder that a second move has left behind, which would give the object another id (T4). */
+    /** False of a migrant's copy, and of the forwarder that a second move has left behind. Either would give it another id (T4). */
     private boolean isOwnId(int object) {
-        if (!isForwarder(object)) return true;
         long origin = origins.get(refs.getLong(bodyOf(object)));
         return origin == Refs.NULL || origin == refs.getLong(object);
     }

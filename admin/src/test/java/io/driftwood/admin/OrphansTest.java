@@ -57,6 +57,12 @@ class OrphansTest {
     }
 
     @Test
+    void norByItsCopyThoughThatComesFirstInItsRing() {
+        Item copy = new Item(1, 7, 10, 3, new long[] {2});
+        assertEquals(List.of(new Orphans.Top(2, 7, 2, 20)), tops(9, copy, object(2, 3), forwarder(3, 1)));
+    }
+
+    @Test
     void aVeryLongListNeedsNoDeepStack() {
         Orphans orphans = new Orphans();
         List<Item> list = LongStream.rangeClosed(1, 500_000)

@@ -262,7 +262,10 @@ final class ClusterMembership {
         String name = message instanceof Introduction peer ? peer.name() : "";
         boolean isCall =
                 message instanceof Introduction || message instanceof Heartbeat || message instanceof SizedHeartbeat;
-        if (message instanceof ReportRequest) salvage.answerIfReplaced(cluster, name, from); // It is on a copy (F5).
+        // The first is on a copy (F5). The second has just started, perhaps, and must hear before its groups can
+        // recover.
+        if (message instanceof ReportRequest || type == MessageType.REPLICATION)
+            salvage.answerIfReplaced(cluster, name, from);
         if (isCall && salvage.answerIfReplaced(cluster, name, from)) return;
         if (message instanceof WrongCluster refuser) {
             onWrongCluster(refuser, cluster);

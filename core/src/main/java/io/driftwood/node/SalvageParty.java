@@ -183,9 +183,15 @@ final class SalvageParty {
         long cluster = self.map().cluster();
         Succession successor = news.successor();
         if (state != State.SETTLED || !successor.replaces(cluster, self.settings.cluster())) return;
+        if (switchIfPlanned(successor.cluster())) return;
         // A cluster that has not opened may be a plan that too few nodes carried out, and that another is about to
-        // replace.
-        if (switchIfPlanned(successor.cluster()) || !news.isOpen()) return;
+        // replace. So the data stays. But whatever this node confirmed meanwhile would be lost.
+        if (!news.isOpen()) {
+            if (isFrozen || cluster == 0) return;
+            LOG.warn("This node's cluster is being salvaged without it, as '{}'", successor.name());
+            save(current().frozen(), () -> {});
+            return;
+        }
         LOG.warn(
                 "This node's cluster has been salvaged without it, as '{}'. It sets its data aside, and joins that",
                 successor.name());

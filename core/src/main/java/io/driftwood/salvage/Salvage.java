@@ -77,7 +77,7 @@ public final class Salvage {
      */
     public @Nullable Assessment preview(String name) {
         Respondents survey = survey(name);
-        return survey.unfinished() != null || hasName(survey, name) ? null : assess(survey, name);
+        return survey.unfinished() != null || isDone(survey, name) ? null : assess(survey, name);
     }
 
     /**
@@ -89,8 +89,7 @@ public final class Salvage {
     public Result run(String name, Set<Integer> accepted) {
         Respondents survey = survey(name);
         Succession successor = survey.unfinished();
-        if (successor == null && hasName(survey, name))
-            return new Result(survey.subject(), addresses(survey.members()));
+        if (successor == null && isDone(survey, name)) return new Result(survey.subject(), addresses(survey.members()));
         if (successor == null) {
             refuseUnaccepted(assess(survey, name), accepted, "nothing has been done");
             long ballot = survey.nextBallot(random);
@@ -101,11 +100,12 @@ public final class Salvage {
         }
         progress.accept("An earlier salvage, as '" + successor.name() + "', was interrupted. Finishing it.");
         long id = successor.cluster();
-        return switchTo(
+        Result finished = switchTo(
                 successor,
                 addresses(survey.answers().values().stream()
                         .filter(each -> each.hasPlanFor(id))
                         .toList()));
+        return successor.name().equals(name) && !isDone(survey(name), name) ? run(name, accepted) : finished;
     }
 
     private Result planAndSwitch(Respondents frozen, long ballot, String name, Set<Integer> accepted) {
@@ -196,6 +196,13 @@ public final class Salvage {
         }
     }
 
+    /** A founding needs every node of its plan, so one that has lost a node since is planned again. */
+    private boolean isDone(Respondents survey, String name) {
+        ClusterMap map = survey.latestMap();
+        return hasName(survey, name)
+                && !(map.ancestry().isFounding() && map.nodes().stream().anyMatch(word::leavesOut));
+    }
+
     private boolean hasName(Respondents survey, String name) {
         Succession subject = survey.subject();
         if (subject.formerNames().contains(name)
@@ -208,8 +215,10 @@ public final class Salvage {
     /** No node is ever left out for being silent. It may be only cut off, and be confirming writes that would then be lost. */
     private Assessment assess(Respondents survey, String name) {
         ClusterMap map = survey.latestMap();
+        // Those that the earlier plan left out are named again, and are no longer listed.
+        boolean isRepeat = survey.subject().name().equals(name);
         for (String each : new TreeSet<>(word.without())) {
-            if (map.nodes().stream().noneMatch(node -> OperatorsWord.names(Set.of(each), node)))
+            if (!isRepeat && map.nodes().stream().noneMatch(node -> OperatorsWord.names(Set.of(each), node)))
                 throw new SalvageException("the cluster lists no node '" + each + "'. Give its id or its address");
         }
         List<Standing> parties = survey.members().stream()

@@ -94,6 +94,11 @@ public record SalvageRecord(Succession succession, long ballot, Stage stage) {
         };
     }
 
+    /** For a node that is running, and hears of a plan that binds and leaves it out. */
+    public SalvageRecord frozen() {
+        return new SalvageRecord(succession, ballot, new Frozen());
+    }
+
     private boolean isPlannedIn(long someBallot) {
         return stage instanceof Planned planned && planned.ballot == someBallot;
     }

@@ -26,7 +26,10 @@ public record Succession(long cluster, String name, List<Long> formerIds, List<S
                         .flatMap(ids -> ids)
                         .distinct()
                         .toList(),
-                Stream.concat(formerNames.stream(), Stream.of(name)).toList());
+                // A founding that could not end is made again under its own name.
+                Stream.concat(formerNames.stream(), Stream.of(name))
+                        .filter(each -> !each.equals(plan.name()))
+                        .toList());
     }
 
     /** Whether it has taken the place of that cluster. A node that has no id yet is known by the name that it is set up for. */

@@ -18,7 +18,7 @@
  *       of them, or finds one that has switched, only finishes it. A node that has the plan and hears from the new cluster switches too.
  *   <li><b>Found.</b> The nodes restart as the new cluster, and found it as they would after a restore.
  *   <li><b>Hold.</b> After a loss, every object that is left is a root until an operator releases it (H10).
- *   <li><b>Latecomers.</b> A node of the former cluster that hears from the new one, once that has opened, stops at once. Its files
+ *   <li><b>Latecomers.</b> A node of the former cluster that hears from the new one is frozen at once. When that has opened, its files
  *       are moved into a directory of their own, which nothing deletes, and it joins as an empty node.
  * </ol>
  */

@@ -52,6 +52,12 @@ final class HoldKeeper {
             refusal.accept("no salvage holds anything before protocol version " + Salvages.SINCE_PROTOCOL);
             return;
         }
+        long id = state.heap.contains(target) ? state.heap.origin(Refs.slot(target)) : Refs.NULL;
+        if (id != Refs.NULL && id != target) {
+            refusal.accept(Refs.format(target) + " is only where an object has migrated to. Attach its id, "
+                    + Refs.format(id));
+            return;
+        }
         Reader record = Reader.of(new Writer().i64(target).i64(number).toArray());
         if (!log.admitsWaiter(Priority.SMALL) || !log.add(RecordKind.HELD_TICKET, record)) return;
         log.afterApply(() -> {

@@ -144,6 +144,18 @@ class HoldTest {
         assertTrue(getsTicket(copy));
     }
 
+    @Test
+    void aCopyThatHasItsIdIsGivenNoTicketUnderAnother() {
+        rig.switchTo(Salvages.SINCE_PROTOCOL);
+        long object = rig.allocate();
+        salvage();
+        open();
+        rig.leader.state().heap.setOrigin(Refs.slot(object), Rig.REMOTE);
+        assertFalse(getsTicket(object));
+        rig.leader.state().heap.setOrigin(Refs.slot(object), Refs.NULL);
+        assertTrue(getsTicket(object));
+    }
+
     /** The forwarder that a second move left would pass for its object's birthplace. */
     @Test
     void theCensusOfMigrantsWaitsUntilTheHoldHasEnded() {

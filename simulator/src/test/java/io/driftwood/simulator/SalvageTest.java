@@ -5,6 +5,7 @@ import static io.driftwood.simulator.world.World.SECOND;
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -149,6 +150,59 @@ class SalvageTest {
                     scene.writeOnTheFarSide(78).thenApply(_ -> false).exceptionally(_ -> true)));
             scene.assertLostOnly(accepted, scene.absent);
         }
+    }
+
+    @Test
+    void nodesThatComeBackBeforeTheNewClusterHasOpenedConfirmNothingAndKeepTheirData() {
+        try (var scene = new SalvageScene()) {
+            Set<Integer> accepted = scene.losses();
+            Machine slow = switchAndLoseOne(scene, accepted);
+            scene.heal();
+            scene.world.runFor(2 * SECOND);
+            boolean isConfirmed = scene.await(scene.writeOnTheFarSide(77).handle((_, failure) -> failure == null));
+            assertFalse(isConfirmed);
+            assertNull(scene.world.counts().get("salvage: a latecomer sets its data aside"));
+            slow.start();
+            scene.await(() -> SalvageScene.clusters(scene.left).size() == 1
+                    && scene.cluster.listsEveryMachine()
+                    && scene.cluster.isAtRest());
+            assertEquals(2, scene.world.counts().get("salvage: a latecomer sets its data aside"));
+        }
+    }
+
+    @Test
+    void aNodeThatFailsAsTheRestSwitchCanBeLeftOutByTheSameCommand() {
+        try (var scene = new SalvageScene()) {
+            Machine dead = switchAndLoseOne(scene, scene.losses());
+            List<Machine> rest =
+                    scene.left.stream().filter(each -> each != dead).toList();
+            List<Machine> without =
+                    Stream.concat(scene.absent.stream(), Stream.of(dead)).toList();
+            Salvage again = scene.command(Integer.MAX_VALUE, without);
+            Salvage.Result successor =
+                    again.run(NAME, requireNonNull(again.preview(NAME)).losses().keySet());
+            assertEquals(NAME, successor.name());
+            assertEquals(1, scene.counters(rest).get(scene.shard));
+            assertNull(again.preview(NAME));
+            dead.start();
+            scene.await(() -> dead.node() != null && dead.node().map().cluster() == successor.cluster());
+            scene.world.runFor(5 * SECOND);
+            assertEquals(1, scene.world.counts().get("salvage: a latecomer sets its data aside"));
+        }
+    }
+
+    /** Returns a node that has crashed just as the others were told to switch, so that the founding can't end. */
+    private static Machine switchAndLoseOne(SalvageScene scene, Set<Integer> accepted) {
+        Machine lost = scene.left.stream()
+                .filter(each -> !scene.cluster.membersOf(scene.shard).contains(each))
+                .findFirst()
+                .orElseThrow();
+        Salvage.Nodes failing =
+                before(SalvageOrder.Switch.class, () -> lost.crash(false), scene.nodes(Integer.MAX_VALUE));
+        assertRefused(
+                "have not said that they have switched",
+                () -> scene.command(failing, scene.absent).run(NAME, accepted));
+        return lost;
     }
 
     @Test
