@@ -60,6 +60,11 @@ public class JavaSide {
             BigInteger vast, UUID id, Side side, Times times, List<Cargo> cargo, Set<BigDecimal> prices, Set<Leg> legs,
             Map<Long, List<Double>> depths, Map<String, Side> sides, Optional<String> note) {}
 
+    record Lane(String from, String to) {}
+
+    @Immutable
+    record Job(String order, Side side, List<String> holds, Leg leg, Instant due, Handle<Vessel> vessel) {}
+
     record Sealed(byte[] seal) {}
 
     @HeapName("Crate") record Crate(long weight, Leg leg) {}
@@ -99,7 +104,7 @@ public class JavaSide {
         this.cluster = cluster;
         heap = Driftwood.connect(cluster.options().deadline(Duration.ofSeconds(30)));
         schema = Schema.declare(heap, Everything.class, Order.class, Parcel.class, Note.class, Sealed.class, Crate.class,
-                Account.class, Transfer.class);
+                Account.class, Transfer.class, Job.class);
         everything = HeapMap.open(schema, "everything", String.class, Everything.class);
         accounts = HeapMap.open(schema, "accounts", Long.class, Account.class);
         transfers = HeapMap.open(schema, "transfers", String.class, Transfer.class);
@@ -131,6 +136,10 @@ public class JavaSide {
                 case "orders" -> HeapSortedMap.open(schema, words[1], String.class, Order.class,
                         Index.on("port", String.class, "legs[].from|legs[].to"), Index.of("slots", Integer.class, Order::slots)).close();
                 case "notes" -> HeapMap.open(schema, words[1], Long.class, Note.class).close();
+                case "lanes" -> HeapSortedMap.open(schema, words[1], Lane.class, Note.class).close();
+                case "instants" -> HeapSortedMap.open(schema, words[1], Instant.class, Note.class).close();
+                case "jobs" -> HeapMap.open(schema, words[1], String.class, Job.class,
+                        Index.of("order", String.class, Job::order), Index.of("side", Side.class, Job::side)).close();
                 case "berths" -> HeapSortedMap.open(schema, words[1], Berth.class, Cargo.class).close();
                 case "parcels" -> HeapMap.open(schema, words[1], String.class, Parcel.class, Index.derived("kilos", Long.class, Parcel::kilos)).close();
                 case "crates" -> HeapMap.open(schema, words[1], String.class, Crate.class).close();

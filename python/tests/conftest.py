@@ -4,6 +4,7 @@ import os
 import socket
 import subprocess
 from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -13,6 +14,7 @@ import driftwood
 
 COMMAND = os.environ.setdefault("DRIFTWOOD_COMMAND", str(Path(__file__).parents[2] / "driftwood"))
 PATIENCE = 30
+VARIABLES = ("DRIFTWOOD_SEEDS", "DRIFTWOOD_VIEWS", "DRIFTWOOD_CLUSTER", "DRIFTWOOD_CREDENTIALS")
 
 Java = Callable[[str], str]
 
@@ -27,10 +29,10 @@ def _claim_ports() -> socket.socket:
     raise RuntimeError("every range of ports is taken")
 
 
-@pytest.fixture(scope="session")
-def java(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Java]:
-    """Gives JavaSide's answer to a line."""
-    source, directory = Path(__file__).with_name("JavaSide.java"), tmp_path_factory.mktemp("cluster")
+@contextmanager
+def _java_side(directory: Path) -> Iterator[tuple[str, str, Java]]:
+    """Gives its seeds, its view server, and what gives its answer to a line."""
+    source = Path(__file__).with_name("JavaSide.java")
     with (
         _claim_ports() as claim,
         subprocess.Popen(
@@ -38,14 +40,9 @@ def java(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Java]:
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
             text=True,
+            env={name: value for name, value in os.environ.items() if name not in VARIABLES},
         ) as process,
-        pytest.MonkeyPatch.context() as environment,
     ):
-        seeds, views = process.stdout.readline().split()
-        environment.setenv("DRIFTWOOD_SEEDS", seeds)
-        environment.setenv("DRIFTWOOD_VIEWS", views)
-        environment.delenv("DRIFTWOOD_CLUSTER", raising=False)
-        environment.delenv("DRIFTWOOD_CREDENTIALS", raising=False)
 
         def ask(line: str) -> str:
             print(line, file=process.stdin, flush=True)
@@ -53,7 +50,25 @@ def java(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Java]:
             assert answer, f"the Java program ended at '{line}'"
             return answer.strip()
 
+        seeds, views = process.stdout.readline().split()
+        yield seeds, views, ask
+
+
+@pytest.fixture(scope="session")
+def java(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Java]:
+    with _java_side(tmp_path_factory.mktemp("cluster")) as (seeds, views, ask), pytest.MonkeyPatch.context() as patch:
+        for name in VARIABLES:
+            patch.delenv(name, raising=False)
+        patch.setenv("DRIFTWOOD_SEEDS", seeds)
+        patch.setenv("DRIFTWOOD_VIEWS", views)
         yield ask
+
+
+@pytest.fixture(scope="module")
+def other_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[tuple[str, str]]:
+    """Its seeds and its view server."""
+    with _java_side(tmp_path_factory.mktemp("other")) as (seeds, views, _):
+        yield seeds, views
 
 
 @pytest.fixture(scope="session")
@@ -71,7 +86,7 @@ def scope(heap: driftwood.Heap) -> Iterator[driftwood.Scope]:
 @pytest.fixture
 def name(request: pytest.FixtureRequest) -> str:
     """For a root of the test's own."""
-    return request.node.name
+    return request.node.name.replace(" ", "")
 
 
 @pytest.fixture

@@ -93,6 +93,17 @@ def test_long_scans_give_each_entry_once_and_may_be_left(new_map: NewMap, scope:
         scope.get(visited[0])
 
 
+def test_an_iteration_that_has_failed_never_seems_to_have_ended(new_map: NewMap, heap: Heap, scope: Scope) -> None:
+    notes, closing = new_map("notes", Note), heap.scope()
+    notes.put_all(scope, {number: Note("") for number in range(1000)})
+    iterations = [notes.scan(closing), notes.visit(), closing.roots()]
+    closing.close()
+    notes.close()
+    for iteration in iterations * 3:
+        with pytest.raises(driftwood.ClosedError):
+            list(iteration)
+
+
 def test_a_body_runs_again_after_a_conflict_and_its_old_handles_are_closed(scope: Scope) -> None:
     vessel, twin = scope.create(Vessel("Larch")), scope.create(Vessel("Birch"))
     made = []

@@ -6,6 +6,7 @@ import os
 import random
 import signal
 import subprocess
+import sys
 import threading
 import time
 import uuid
@@ -14,12 +15,13 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
+from types import FrameType
 
 import pytest
 from records import Java, NewMap, Note, Vessel
 
 import driftwood
-from driftwood import Heap, Transaction
+from driftwood import Heap, Scope, Transaction
 
 ACCOUNTS = 8
 OPENING_BALANCE = 1000
@@ -190,6 +192,62 @@ def test_an_interrupted_receive_takes_no_message(heap: Heap, own: Heap, name: st
         assert scope.receive(scope.get_root(name), Note, timeout=60) == Note("later")
 
 
+def test_a_handler_and_a_finalizer_may_call_in_the_middle_of_any_call(
+    new_map: NewMap, heap: Heap, scope: Scope
+) -> None:
+    notes, channel, long = new_map("notes", Note), scope.open_channel(1), Note("x" * 20_000)
+    nested = 0
+
+    def call_too(frame: FrameType, event: str, argument: object) -> None:
+        nonlocal nested
+        if event in ("call", "c_return") and frame.f_globals["__name__"] == "driftwood._gateway":
+            nested += 1
+            with heap.scope() as inner:
+                notes.put(inner, 1, Note(f"{nested}{long.text}"))
+                assert notes.get(inner, 1) == Note(f"{nested}{long.text}")
+
+    sys.setprofile(call_too)
+    try:
+        notes.put(scope, 2, long)
+    finally:
+        sys.setprofile(None)
+    assert (notes.get(scope, 2), nested > 20) == (long, True)
+
+    before = signal.signal(signal.SIGUSR1, lambda *_: scope.send(channel, Note("from the handler")))
+    try:
+        threading.Timer(0.5, signal.pthread_kill, (threading.get_ident(), signal.SIGUSR1)).start()
+        assert scope.receive(channel, Note, timeout=60) == Note("from the handler")
+    finally:
+        signal.signal(signal.SIGUSR1, before)
+
+
+def test_pipes_that_do_not_block_are_waited_for(java: Java, monkeypatch: pytest.MonkeyPatch) -> None:
+    class AsGevent(subprocess.Popen):
+        def __init__(self, *arguments: object, **options: object) -> None:
+            super().__init__(*arguments, **options)
+            for pipe in (self.stdin, self.stdout):
+                os.set_blocking(pipe.fileno(), False)
+
+    monkeypatch.setattr(subprocess, "Popen", AsGevent)
+    with driftwood.connect(deadline=30) as heap, heap.scope() as scope:
+        long = Note("x" * 1_000_000)
+        assert scope.get(scope.create(long), Note) == long
+
+
+def test_a_request_that_cannot_be_read_fails_alone(own: Heap) -> None:
+    with own.scope() as scope:
+        vessel = scope.create(Vessel("Larch"))
+        for call in (
+            lambda: scope.create({"@type": "Everything", "sides": {"\ud83d": "PORT"}}),
+            lambda: scope.create({"@type": "Vessel", "\ud83d": 1}),
+            lambda: scope.set(vessel, **{"\ud83d": 1}),
+            lambda: scope.get_root(object()),
+        ):
+            with pytest.raises(driftwood.BadArgumentError):
+                call()
+        assert scope.get(vessel, Vessel) == Vessel("Larch")
+
+
 def test_a_failure_to_connect_says_why(java: Java) -> None:
     with pytest.raises(driftwood.GatewayError, match="DRIFTWOOD_COMMAND"):
         driftwood.connect(command="/nowhere/driftwood")
@@ -206,3 +264,13 @@ def test_the_gateway_answers_nonsense_and_ends_with_its_input(java: Java) -> Non
             print(line, file=gateway.stdin, flush=True)
             codes.append(json.loads(gateway.stdout.readline())["error"]["code"])
     assert (codes, gateway.returncode) == ([-32700, -32600, -32601, -32000], 0)
+
+
+def test_the_gateway_answers_under_its_id_what_it_cannot_parse(java: Java) -> None:
+    values = [b"12e45678901234", b'{"\\ud83d":1}', b'"\xff"', b"[" * 5000, b'{"a":1,"a":2}', b"tru"]
+    command = [os.environ["DRIFTWOOD_COMMAND"], "gateway"]
+    lines = b"".join(b'{"id":%d,"method":"get","params":{"in":%b}}\n' % each for each in enumerate(values))
+    answers = map(
+        json.loads, subprocess.run(command, input=lines, stdout=subprocess.PIPE, check=True).stdout.splitlines()
+    )
+    assert [(each["id"], each["error"]["code"]) for each in answers] == [(at, -32700) for at in range(len(values))]

@@ -105,7 +105,7 @@ def test_a_derived_component_must_be_given(new_map: NewMap, scope: Scope) -> Non
         ({"name": "x" * 21_000_000}, "limit"),
         ({"x" * 3_000_000: 1}, "no component called"),
         ({"name": "\ud800"}, "surrogate"),
-        ({"name": object()}, "can't store"),
+        ({"name": object()}, "expected a string, but found object"),
         ({"decks": 2**31}, "too large for the type int"),
         ({"bookedSlots": 2**63}, "whole number"),
         ({"bookedSlots": Decimal("1.5")}, "whole number"),

@@ -1,25 +1,35 @@
 """The child process that has the Java client, and the JSON-RPC that is spoken with it."""
 
 import contextlib
-import io
 import itertools
 import json
 import os
+import queue
+import select
+import selectors
 import subprocess
+import sys
 import threading
 import weakref
-from collections import deque
-from collections.abc import Callable, Sequence
-from typing import Any
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from typing import Any, TypeAlias, TypeVar
 
 from . import errors
 from .errors import BadArgumentError, ClosedError, DriftwoodError, ExpiredError, GatewayError, OutcomeUnknownError
 
+T = TypeVar("T")
+
 Types = dict[str, dict[str, Any]]
 """Each record's components, with their types, by the heap's names for them."""
 
+Pending: TypeAlias = "queue.SimpleQueue[bytes | None]"
+"""Where a request's answer comes, or None if the gateway ends first."""
+
 _SECONDS_TO_CLOSE = 15
-_encode = json.JSONEncoder(separators=(",", ":"), allow_nan=False, check_circular=False).encode
+_MAX_PART_BYTES = select.PIPE_BUF - 32
+_MESSAGE = b'{"jsonrpc":"2.0",'
+_ANSWER = _MESSAGE + b'"id":'
+_encode = json.JSONEncoder(separators=(",", ":"), check_circular=False).encode
 _decode = json.JSONDecoder().decode
 _running: "weakref.WeakSet[Gateway]" = weakref.WeakSet()
 
@@ -29,13 +39,23 @@ def unchanged(result: Any) -> Any:
 
 
 class Gateway:
-    """Any number of threads may call at once. One of those that wait reads the answers, so none needs a thread."""
+    """Any number of threads may call at once.
 
-    def __init__(self, command: Sequence[str]) -> None:
+    So may a signal's handler or a finalizer, in the middle of another call, and so no call holds anything that another
+    needs. Each write to the pipe is short enough to be atomic, and a thread of its own reads the answers.
+    """
+
+    def __init__(self, command: Sequence[str], environment: Mapping[str, str], directory: str | None) -> None:
         try:
             # In a session of its own, so that Ctrl-C leaves it to be closed in order.
             self.process = subprocess.Popen(
-                command, bufsize=0, stdin=subprocess.PIPE, stdout=subprocess.PIPE, start_new_session=True
+                command,
+                bufsize=0,
+                stdin=subprocess.PIPE,
+                stdout=subprocess.PIPE,
+                env=environment,
+                cwd=directory,
+                start_new_session=True,
             )
         except OSError as cause:
             raise GatewayError(
@@ -44,26 +64,20 @@ class Gateway:
             ) from cause
         assert self.process.stdin and self.process.stdout
         self._requests = self.process.stdin.fileno()
-        self._answers = io.BufferedReader(io.FileIO(self.process.stdout.fileno(), closefd=False), 1 << 16)
+        self._answers = self.process.stdout.fileno()
         self.types: dict[int, Types] = {}
         """For each heap or view. A new reading is a new object."""
 
         self._ids = itertools.count(1)
-        self._to_close: deque[int] = deque()
-        self._unwanted: set[int] = set()
-        self._arrived: dict[int, dict[str, Any]] = {}
-        self._is_being_read = False
+        self._pending: dict[int, Pending] = {}
         self._ending: tuple[type[DriftwoodError], str] | None = None
-        self._make_locks()
+        self._reader: int | None = None
         _running.add(self)
-
-    def _make_locks(self) -> None:
-        self._sending = threading.Lock()
-        self._changed = threading.Condition(threading.Lock())
+        threading.Thread(target=self._read_answers, name="driftwood", daemon=True).start()
 
     def is_running(self) -> bool:
         if self._ending is None and self.process.poll() is not None:
-            self.end(ExpiredError, "the gateway has died")
+            self._has_died()
         return self._ending is None
 
     def call(self, method: str, params: dict[str, Any]) -> Any:
@@ -74,107 +88,88 @@ class Gateway:
         """For one that may. It gives what `convert` makes of the result, and so does an outcome that comes later."""
         return convert(self.wait(self.send(method, params), convert))
 
-    def send(self, method: str, params: dict[str, Any]) -> int:
-        number = next(self._ids)
-        line = f'{{"jsonrpc":"2.0","id":{number},"method":"{method}","params":{_encode(params)}}}\n'
-        with self._sending:
-            is_sent = self._put(line)
-        self._send_closings()
-        if not is_sent:
+    def send(self, method: str, params: dict[str, Any]) -> Pending:
+        if self._ending is not None:
             raise self.ended()
-        return number
+        if threading.get_ident() == self._reader or sys.is_finalizing():
+            raise ClosedError("a finalizer can't call the heap as Python exits, or on the thread that reads answers")
+        number = next(self._ids)
+        request = _line(f'"id":{number},"method":"{method}"', params)
+        pending: Pending = queue.SimpleQueue()
+        self._pending[number] = pending
+        try:
+            for line in _in_parts(number, request):
+                self._put(line, None)
+        except BaseException:
+            self.give_up()
+            raise
+        return pending
+
+    def tell_and_give(self, method: str, params: dict[str, Any], result: T) -> T:
+        """Sends a short notification. Whatever it raises, even from a signal's handler, that has not been sent."""
+        return self._put(_line(f'"method":"{method}"', params), result)
 
     def close(self, number: int) -> None:
-        """Never waits for a lock, since a finalizer may call it anywhere. Whoever holds one will tell."""
-        self._to_close.append(number)
-        self._send_closings()
+        with contextlib.suppress(DriftwoodError):
+            self.tell_and_give("close", {"number": number}, None)
 
-    def _send_closings(self) -> None:
-        while self._to_close and self._sending.acquire(blocking=False):
+    def _put(self, line: bytes, result: T) -> T:
+        while self._ending is None:
             try:
-                self._put("")
-            finally:
-                self._sending.release()
+                # Python runs a signal's handler after a call of `os.write`, but not after a step of an iterator,
+                # nor on the way out of a function. So no handler can raise between this write and the caller.
+                for _ in map(os.write, (self._requests,), (line,)):
+                    return result
+            except BlockingIOError:
+                _await(self._requests, selectors.EVENT_WRITE)
+            except BrokenPipeError:
+                self._has_died()
+        raise self.ended()
 
-    def _put(self, line: str) -> bool:
-        """False if the gateway can't have had the whole of the line."""
-        while self._to_close:
-            line = f'{{"jsonrpc":"2.0","method":"close","params":{{"number":{self._to_close.popleft()}}}}}\n{line}'
-        left = memoryview(line.encode())
-        try:
-            while left and self._ending is None:
-                left = left[os.write(self._requests, left) :]
-        except OSError:
-            self.end(ExpiredError, "the gateway has died")
-        except BaseException:
-            self._give_up()
-            raise
-        return not left
-
-    def forget(self, number: int) -> None:
-        """Nobody will wait for that answer."""
-        self._unwanted.add(number)
-
-    def wait(self, number: int, convert_late: Callable[[Any], Any] | None = None) -> Any:
+    def wait(self, pending: Pending, convert_late: Callable[[Any], Any] | None = None) -> Any:
         """`convert_late` is given only for a write."""
         try:
-            answer = self._answer_to(number)
-        except BaseException:
-            self._give_up()
+            line = pending.get()
+        except BaseException as interrupt:
+            self.give_up()
+            if convert_late is not None:
+                interrupt.add_note("It interrupted a write to the heap, which may have taken effect.")
             raise
-        if answer is None:
+        if line is None:
             if convert_late is None:
                 raise self.ended()
             raise OutcomeUnknownError(f"{self.ended()}. This write may have taken effect", True)
+        answer = _decode(line.decode())
         if "error" in answer:
             raise self._error(answer["error"], convert_late or unchanged)
         return answer["result"]
 
-    def _give_up(self) -> None:
-        # Half a line may have been read or written, and a call may be waiting for a message that nobody will take.
+    def give_up(self) -> None:
+        """An interrupted call may be waiting for a message that nobody will take."""
         self.end(ExpiredError, "a call was interrupted, which ends the gateway")
 
-    def _answer_to(self, number: int) -> dict[str, Any] | None:
-        with self._changed:
-            while self._is_being_read and number not in self._arrived:
-                self._changed.wait()
-            if number in self._arrived:
-                return self._arrived.pop(number)
-            self._is_being_read = True
+    def _has_died(self) -> None:
+        self.end(ExpiredError, "the gateway has died")
+
+    def _read_answers(self) -> None:
+        """Each caller parses its own, so that this makes no garbage whose collection could run a finalizer here."""
+        self._reader = threading.get_ident()
         try:
-            return self._read_until(number)
-        except BaseException:
-            self._give_up()
-            raise
+            for line in _lines_from(self._answers):
+                if line.startswith(_ANSWER):
+                    self._deliver(line)
+                elif line.startswith(_MESSAGE):  # Any other is from an agent in the JVM.
+                    params = _decode(line.decode())["params"]
+                    self.types[params["heap"]] = params["records"]
         finally:
-            with self._changed:
-                self._is_being_read = False
-                self._changed.notify_all()
+            self._has_died()
 
-    def _read_until(self, number: int) -> dict[str, Any] | None:
-        while self._ending is None:
-            line = self._answers.readline()
-            if not line.endswith(b"\n"):
-                self.end(ExpiredError, "the gateway has died")
-            elif line.startswith(b'{"jsonrpc"'):  # Any other is from an agent in the JVM.
-                message: dict[str, Any] = _decode(line.decode())
-                if message.get("id") == number:
-                    return message
-                self._set_aside(message)
-        return None
-
-    def _set_aside(self, message: dict[str, Any]) -> None:
-        if "method" in message:
-            self.types[message["params"]["heap"]] = message["params"]["records"]
-        elif message["id"] is None:
-            self.end(GatewayError, f"the gateway could not read a request: {message['error']['message']}")
-        else:
-            with self._changed:
-                self._arrived[message["id"]] = message
-                for number in self._unwanted & self._arrived.keys():
-                    self._unwanted.remove(number)
-                    del self._arrived[number]
-                self._changed.notify_all()
+    def _deliver(self, line: bytes) -> None:
+        number = line[len(_ANSWER) : line.index(b",", len(_ANSWER))]
+        if number == b"null":
+            self.end(GatewayError, f"the gateway could not read a request: {line.decode()}")
+        elif pending := self._pending.pop(int(number), None):
+            pending.put(line)
 
     def _error(self, error: dict[str, Any], convert: Callable[[Any], Any]) -> DriftwoodError:
         data = error.get("data")
@@ -203,29 +198,70 @@ class Gateway:
         return kind(why if kind is not ExpiredError else f"{why}, so its scopes and handles are void")
 
     def end(self, kind: type[DriftwoodError], why: str) -> None:
-        """Ends the gateway's input, which closes its client."""
-        if self._ending is None:
-            self._ending = (kind, why)
-            _blank(self._requests)
+        """Ends the gateway's input, which closes its client, and every call that waits."""
+        self._ending = self._ending or (kind, why)
+        _blank(self._requests)
+        for pending in self._pending.copy().values():
+            pending.put(None)
 
     def shut_down(self) -> None:
         self.end(ClosedError, "the heap has been closed")
         # In a forked process it is no child, and this returns at once.
-        with contextlib.suppress(subprocess.TimeoutExpired):
-            self.process.wait(_SECONDS_TO_CLOSE)
-        self.process.kill()
-        self.process.wait()
+        for _ in range(2):
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                self.process.wait(_SECONDS_TO_CLOSE)
+            self.process.kill()
         # Not yet, since another thread may be about to use their numbers.
         for pipe in filter(None, (self.process.stdin, self.process.stdout)):
             weakref.finalize(self, pipe.close)
 
     def _leave_to_parent(self) -> None:
         """After a fork. If the child kept the pipes, the gateway would outlive the parent, with all that it holds."""
-        self._make_locks()
-        self._is_being_read = False
         self.process.returncode = 0
         self.end(ExpiredError, "this process has been forked from the one that has the gateway")
-        _blank(self._answers.fileno())
+        _blank(self._answers)
+
+
+def _line(head: str, params: dict[str, Any]) -> bytes:
+    try:
+        return f'{{"jsonrpc":"2.0",{head},"params":{_encode(params)}}}\n'.encode()
+    except (TypeError, ValueError, RecursionError) as cause:
+        raise BadArgumentError(f"an argument is not of its type: {cause}") from cause
+
+
+def _in_parts(number: int, request: bytes) -> Iterator[bytes]:
+    last = (len(request) - 1) // _MAX_PART_BYTES * _MAX_PART_BYTES
+    for at in range(0, last, _MAX_PART_BYTES):
+        yield b"+%d %b\n" % (number, request[at : at + _MAX_PART_BYTES])
+    yield b"=%d %b" % (number, request[last:]) if last else request
+
+
+def _lines_from(descriptor: int) -> Iterator[bytes]:
+    begun: list[bytes] = []
+    while chunk := _read(descriptor):
+        lines = chunk.split(b"\n")
+        if len(lines) > 1:
+            begun.append(lines[0])
+            lines[0] = b"".join(begun)
+            begun.clear()
+        begun.append(lines.pop())
+        yield from lines
+
+
+def _read(descriptor: int) -> bytes:
+    while True:
+        try:
+            return os.read(descriptor, 1 << 16)
+        except BlockingIOError:
+            _await(descriptor, selectors.EVENT_READ)
+
+
+def _await(descriptor: int, event: int) -> None:
+    """gevent's pipes don't block, and its selector lets other greenlets run."""
+    with selectors.DefaultSelector() as selector:
+        selector.register(descriptor, event)
+        # Not for ever, since `_blank` may have taken the pipe away.
+        selector.select(1)
 
 
 def _blank(descriptor: int) -> None:

@@ -81,14 +81,14 @@ class Link:
     def handle_or_none(self, wire: list[Any] | None) -> Handle | None:
         return None if wire is None else self.handle(wire)
 
-    def number_of(self, handle: Handle) -> dict[str, list[int]]:
+    def number_of(self, handle: Handle) -> dict[str, list[int | None]]:
         """Another gateway has given the same numbers to other objects."""
         if not isinstance(handle, Handle):
             raise BadArgumentError(f"expected a Handle, but found {handle!r}")
         theirs = handle._link.gateway
         if theirs is not self.gateway:
             raise BadArgumentError("the handle is of another connection") if theirs.is_running() else theirs.ended()
-        return {"@handle": [handle._table, handle._place]}
+        return {"@handle": [handle._table, handle._place, handle.id]}
 
     def name(self, new: dict[int, Handle], ids: list[list[int]]) -> None:
         """Gives a committed attempt's handles their ids."""

@@ -1,5 +1,6 @@
 """The connection to a cluster, and its views."""
 
+import contextlib
 import os
 import threading
 import weakref
@@ -18,7 +19,7 @@ from .errors import ClosedError, ExpiredError, GatewayError
 
 V = TypeVar("V")
 
-_PROTOCOL = 1
+_PROTOCOL = 2
 _open: "weakref.WeakSet[Heap]" = weakref.WeakSet()
 
 
@@ -54,15 +55,11 @@ def connect(
         "widened": "true" if widened else None,
     }
     arguments = [f"--{option}={value}" for option, value in options.items() if value is not None]
-    return Heap(
-        [os.fspath(command or os.environ.get("DRIFTWOOD_COMMAND") or "driftwood"), "gateway", *arguments], deadline
-    )
+    return Heap([os.fspath(command or os.environ.get("DRIFTWOOD_COMMAND") or "driftwood"), "gateway", *arguments])
 
 
 class _Source(ABC):
     """What the cluster's heap and a view's have in common."""
-
-    _deadline: float
 
     @abstractmethod
     def _current(self) -> Values: ...
@@ -80,7 +77,7 @@ class _Source(ABC):
         """Scopes are cheap and only ever grow, so open one for each piece of work."""
         values = self._current()
         number = values.link.gateway.call("scope", {"heap": values.link.number, "deadline": deadline})
-        return Scope(values, number, self._deadline if deadline is None else deadline)
+        return Scope(values, number)
 
     @overload
     def map(self, where: str | Handle) -> HeapMap[Record]: ...
@@ -96,11 +93,16 @@ class _Source(ABC):
 class Heap(_Source):
     """One program's way into a cluster. Threads share it. If its gateway has died, the next scope starts another."""
 
-    def __init__(self, command: list[str], deadline: float) -> None:
+    def __init__(self, command: list[str]) -> None:
         self._command = command
-        self._deadline = deadline
+        # A later gateway must find the same cluster and credentials, whatever the program has changed since.
+        self._environment = dict(os.environ)
+        self._directory = ""
+        with contextlib.suppress(FileNotFoundError):
+            self._directory = os.getcwd()
+        self._cluster_id: int | None = None
         self._cluster = Cluster()
-        self._starting = threading.Lock()
+        self._starting = threading.RLock()
         self._is_closed = False
         self.program_id = 0
         """The gateway's number in `driftwood programs`, when it joined."""
@@ -108,26 +110,34 @@ class Heap(_Source):
         _open.add(self)
 
     def _start(self) -> Values:
-        gateway = Gateway(self._command)
+        gateway = Gateway(self._command, self._environment, self._directory if os.path.isdir(self._directory) else None)
         try:
-            joined = gateway.call("connect", {"protocol": _PROTOCOL})
+            joined = gateway.call("connect", {"protocol": _PROTOCOL, "cluster": self._cluster_id})
         except BaseException as failure:
             gateway.shut_down()
             if isinstance(failure, ExpiredError):
                 raise GatewayError(f"`{' '.join(self._command)}` ended at once. See its standard error") from None
             raise
-        self.program_id = joined["program"]
+        self.program_id, self._cluster_id = joined["program"], joined["cluster"]
         return Values(Link(self._cluster, gateway, joined["heap"]))
 
     def _current(self) -> Values:
         if not self._values.link.gateway.is_running():
             with self._starting:
-                if self._is_closed:
-                    raise ClosedError("the heap has been closed")
-                if not self._values.link.gateway.is_running():
-                    self._values.link.gateway.shut_down()
-                    self._values = self._start()
+                self._replace(self._values)
         return self._values
+
+    def _replace(self, old: Values) -> None:
+        if not self._is_closed and not old.link.gateway.is_running():
+            old.link.gateway.shut_down()
+            started = self._start()
+            # A signal's handler may have closed the heap meanwhile, or started a gateway of its own.
+            if self._values is old and not self._is_closed:
+                self._values = started
+            else:
+                started.link.gateway.shut_down()
+        if self._is_closed:
+            raise ClosedError("the heap has been closed")
 
     @property
     def gateway_pid(self) -> int:
@@ -162,15 +172,14 @@ class Heap(_Source):
         gateway = self._current().link.gateway
         found = gateway.call("view.open", {"which": which, "instant": instant and _times.text_of(instant)})
         values = Values(Link(self._cluster, gateway, found["heap"]))
-        return View(values, datetime.fromisoformat(found["instant"]), self._deadline)
+        return View(values, datetime.fromisoformat(found["instant"]))
 
 
 class View(_Source):
     """The whole heap as it was at one instant. It takes every read, and no write. Close it when you have finished."""
 
-    def __init__(self, values: Values, instant: datetime, deadline: float) -> None:
+    def __init__(self, values: Values, instant: datetime) -> None:
         self._values = values
-        self._deadline = deadline
         self.instant = instant
 
     def _current(self) -> Values:
@@ -182,7 +191,7 @@ class View(_Source):
 
 def _after_fork() -> None:
     for heap in list(_open):
-        heap._starting = threading.Lock()
+        heap._starting = threading.RLock()
 
 
 os.register_at_fork(after_in_child=_after_fork)

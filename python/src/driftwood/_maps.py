@@ -1,15 +1,20 @@
 """Maps, with their scans and searches."""
 
 import weakref
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Generator, Iterable, Iterator, Mapping
 from dataclasses import dataclass
 from itertools import repeat
 from typing import Any, Generic, NamedTuple, Self, TypeVar
 
+from . import _times
+from ._classes import check_is_record
 from ._gateway import unchanged
 from ._handles import Handle
+from ._iterators import Unbroken
+from ._reading import keeping_none
 from ._scopes import Context, Scope, Transaction
-from ._values import Values, check_is_record, keeping_none
+from ._simple import is_plain
+from ._values import Values
 from .errors import BadArgumentError, ClosedError
 
 V = TypeVar("V")
@@ -50,9 +55,14 @@ class _Opened:
         self.gateway = values.link.gateway
         self.number: int = wire["map"]
         weakref.finalize(self, self.gateway.close, self.number)
-        self.key = values.reader(wire["keyType"], Any) or unchanged
-        self.many = values.records_reader(wire["valueType"], record)
-        self.value = keeping_none(values.record_reader(wire["valueType"], record))
+        self.key = values.read.key(wire["keyType"])
+        self.many = values.read.records(wire["valueType"], record)
+        self.value = keeping_none(values.read.record(wire["valueType"], record))
+        self.write_key = values.write.key(wire["keyType"])
+        self._value_type: str = wire["valueType"]
+
+    def write(self, value: Any, what: str = "value") -> Any:
+        return self.values.write.entry(what, self._value_type, value)
 
     def entries(self, rows: list[Any]) -> list[Entry[Any]]:
         if not rows:
@@ -121,19 +131,22 @@ class HeapMap(Generic[V]):
     def get(self, context: Context, key: Any) -> V | None:
         """A copy of the key's value, or None if it has none."""
         opened = self._for(context)
-        value: V | None = opened.value(context._call("map.get", map=opened.number, key=opened.values.write_key(key)))
+        value: V | None = opened.value(context._call("map.get", map=opened.number, key=opened.write_key(key)))
         return value
 
     def get_all(self, context: Context, keys: Iterable[Any]) -> dict[Any, V]:
         """The values of those keys that have one, in about the time that one takes."""
         opened, asked = self._for(context), list(keys)
-        found = context._call("map.getAll", map=opened.number, keys=list(map(opened.values.write_key, asked)))
-        return {key: value for key, value in zip(asked, opened.many(found), strict=True) if value is not None}
+        written = list(map(opened.write_key, asked))
+        found = opened.many(context._call("map.getAll", map=opened.number, keys=written))
+        if len(set(asked)) < len(asked):
+            asked = _told_apart(asked, written, found)
+        return {key: value for key, value in zip(asked, found, strict=True) if value is not None}
 
     def handle(self, context: Context, key: Any) -> Handle | None:
         """The value's object, without reading it."""
         opened = self._for(context)
-        found = context._call("map.handle", map=opened.number, key=opened.values.write_key(key))
+        found = context._call("map.handle", map=opened.number, key=opened.write_key(key))
         return context._link.handle_or_none(found)
 
     def size(self, context: Context) -> int:
@@ -143,13 +156,13 @@ class HeapMap(Generic[V]):
 
     def put(self, context: Scope | Transaction, key: Any, value: V | Mapping[str, Any] | Handle) -> Handle | None:
         """Makes a new object of the value, and gives the one that it replaces. What the value leaves out is kept."""
-        return self._displace(context, "map.put", key, value=self._for(context).values.write(value))
+        return self._displace(context, "map.put", key, value=self._for(context).write(value))
 
     def put_if_absent(
         self, context: Scope | Transaction, key: Any, value: V | Mapping[str, Any] | Handle
     ) -> Handle | None:
         """Gives the object that was there, or None if this one went in."""
-        return self._displace(context, "map.put", key, value=self._for(context).values.write(value), ifAbsent=True)
+        return self._displace(context, "map.put", key, value=self._for(context).write(value), ifAbsent=True)
 
     def remove(self, context: Scope | Transaction, key: Any) -> Handle | None:
         """Gives the object that was there."""
@@ -158,20 +171,21 @@ class HeapMap(Generic[V]):
     def _displace(self, context: Context, method: str, key: Any, **params: Any) -> Handle | None:
         opened = self._for(context)
         old: Handle | None = context._write(
-            method, context._link.handle_or_none, map=opened.number, key=opened.values.write_key(key), **params
+            method, context._link.handle_or_none, map=opened.number, key=opened.write_key(key), **params
         )
         return old
 
     def put_all(self, context: Scope | Transaction, entries: Mapping[Any, V | Mapping[str, Any]]) -> None:
         """In a scope each entry is a put of its own, so a failure may be a `PartlyDoneError`."""
         opened = self._for(context)
-        keys = list(map(opened.values.write_key, entries))
-        context._write("map.putAll", map=opened.number, keys=keys, values=opened.values.write(list(entries.values())))
+        keys = list(map(opened.write_key, entries))
+        values = [opened.write(value, str(key)) for key, value in zip(keys, entries.values(), strict=True)]
+        context._write("map.putAll", map=opened.number, keys=keys, values=values)
 
     def expect(self, tx: Transaction, key: Any, handle: Handle | None) -> None:
         """At the commit the key must point to this object, or for None be absent."""
         opened = self._for(tx)
-        tx._call("map.expect", map=opened.number, key=opened.values.write_key(key), handle=tx._optional(handle))
+        tx._call("map.expect", map=opened.number, key=opened.write_key(key), handle=tx._optional(handle))
 
     def scan(self, context: Context, keys: Range | None = None, *, limit: int | None = None) -> Iterator[Entry[V]]:
         """The entries, or a range of a sorted map's. The context holds every handle: for a huge map, `visit` it."""
@@ -186,19 +200,28 @@ class HeapMap(Generic[V]):
 
     def _search(self, context: Context, method: str, keys: Range, **params: Any) -> Iterator[Entry[V]]:
         opened = self._for(context)
-        bounds = map(opened.values.write_key, (keys.at_least, keys.above, keys.at_most, keys.below))
-        params.update(zip(("atLeast", "above", "atMost", "below"), bounds, strict=True))
+        bounds = {"atLeast": keys.at_least, "above": keys.above, "atMost": keys.at_most, "below": keys.below}
+        write = opened.write_key
+        if "index" in params and not all(map(is_plain, bounds.values())):
+            write = opened.values.write.key(context._call("map.indexType", map=opened.number, index=params["index"]))
+        params.update({name: bound if is_plain(bound) else write(bound) for name, bound in bounds.items()})
         first = context._call(method, map=opened.number, prefix=keys.prefix, descending=keys.descending, **params)
         # A transaction depends on all that it has read, and its body may end at any row.
-        return _rows(opened, first, opened.entries, None if isinstance(context, Scope) else context)
+        return Unbroken(_pages(opened, first, opened.entries, None if isinstance(context, Scope) else context))
 
     def visit(self) -> Iterator[Entry[V]]:
         """Every entry of a map of any size. An entry's handles last only until the next is asked for."""
+        return Unbroken(self._visit())
+
+    def _visit(self) -> Generator[list[Entry[V]], None, None]:
         opened = self._in(self._current())
-        yield from _rows(opened, opened.gateway.call("map.visit", {"map": opened.number}), opened.entries)
+        yield from _pages(opened, opened.gateway.call("map.visit", {"map": opened.number}), opened.entries)
 
     def changes(self, since: "HeapMap[V] | None") -> Iterator[Change[V]]:
         """For a view's map: each key whose value differs from that in an earlier view's. With None, all are new."""
+        return Unbroken(self._changes(since))
+
+    def _changes(self, since: "HeapMap[V] | None") -> Generator[list[Change[V]], None, None]:
         now = self._in(self._current())
         then = now if since is None else since._in(since._current())
         if then.gateway is not now.gateway:
@@ -208,30 +231,40 @@ class HeapMap(Generic[V]):
             return [Change(now.key(key), then.value(before), now.value(after)) for key, before, after in rows]
 
         first = now.gateway.call("map.changes", {"map": now.number, "since": None if since is None else then.number})
-        yield from _rows(now, first, changes)
+        yield from _pages(now, first, changes)
 
 
-def _rows(
+def _told_apart(keys: list[Any], written: list[Any], found: list[Any]) -> list[Any]:
+    """Python takes some of these keys for one, and the heap may not."""
+    keys = list(map(_times.as_key, keys))
+    firsts: dict[Any, int] = {}
+    for at, key in enumerate(keys):
+        first = firsts.setdefault(key, at)
+        if written[first] != written[at] and found[first] != found[at]:
+            raise BadArgumentError(
+                f"the map has {written[first]} and {written[at]} as two keys, but a dict would take them for one."
+                " Give times in UTC, or ask for them apart"
+            )
+    return keys
+
+
+def _pages(
     opened: _Opened, page: dict[str, Any], read: Callable[[list[Any]], list[V]], attempt: Context | None = None
-) -> Iterator[V]:
+) -> Generator[list[V], None, None]:
     """Outside an attempt, it asks for the next page before it reads this one."""
     gateway = opened.gateway
     cursor = page.get("cursor")
-    asked = None
     try:
         while "cursor" in page and not page.get("last"):
             asked = None if attempt else gateway.send("next", {"cursor": cursor})
-            yield from read(page["rows"])
+            yield read(page["rows"])
             if "page" in page:
                 gateway.close(page["page"])
-            request, asked = asked, None
             if attempt:
                 page = attempt._call("next", cursor=cursor)
-            elif request is not None:
-                page = gateway.wait(request)
-        yield from read(page["rows"])
+            elif asked is not None:
+                page = gateway.wait(asked)
+        yield read(page["rows"])
     finally:
-        if asked is not None:
-            gateway.forget(asked)
         if cursor is not None:
             gateway.close(cursor)

@@ -1,26 +1,31 @@
 """Scopes and transactions: the calls on objects, named roots and channels."""
 
-import contextlib
 import copy
 import inspect
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Generator, Iterable, Iterator
 from typing import Any, Generic, Self, TypeVar, overload
 
+from ._classes import ANY, check_is_record, heap_name
 from ._gateway import unchanged
 from ._handles import Handle
-from ._values import ANY, Values, check_is_record, heap_name, keeping_none, records_in
-from .errors import (
-    BadArgumentError,
-    DriftwoodError,
-    ExpiredError,
-    UnreadableMessageError,
-    WrongTypeError,
-)
+from ._iterators import Unbroken
+from ._reading import keeping_none
+from ._values import Values
+from .errors import BadArgumentError, ClosedError, DriftwoodError, ExpiredError, RefusedError, UnreadableMessageError
 
 T = TypeVar("T")
 Record = dict[str, Any]
 
-_LEAST_LEASE_SECONDS = 5.0
+_LONG = {"form": "SIMPLE", "name": "long", "arguments": []}
+
+
+def _decoded(read: Callable[[Any], T], message: Any) -> T:
+    try:
+        return read(message)
+    except (RefusedError, ExpiredError, ClosedError):
+        raise  # These say nothing of the message.
+    except Exception as cause:
+        raise UnreadableMessageError(f"a message can't be read, and stays in its channel: {cause!r}") from cause
 
 
 class Context:
@@ -44,7 +49,7 @@ class Context:
 
     def _reader(self, record: Any) -> Callable[[Any], Any]:
         check_is_record(record)
-        return self._values.record_reader(ANY, record)
+        return self._values.read.record(ANY, record)
 
     @overload
     def get(self, handle: Handle) -> Record: ...
@@ -74,16 +79,21 @@ class Context:
 class _Writer(Context):
     """The writes that scopes and transactions share. In a scope each is atomic by itself."""
 
+    _has_written = False
+
+    def _record(self, what: str, value: Any) -> Any:
+        return self._values.write.record(what, ANY, value)
+
     def create(self, value: Any, *, near: Handle | None = None) -> Handle:
         """Makes an object of a dataclass, or of a dict whose `"@type"` names its record."""
         made: Handle = self._write(
-            "create", self._link.handle, value=self._values.write(value), near=self._optional(near)
+            "create", self._link.handle, value=self._record("value", value), near=self._optional(near)
         )
         return made
 
     def set(self, handle: Handle, /, **fields: Any) -> None:
         """Sets some of a mutable object's fields, in place."""
-        values = {self._values.component_for(name): self._values.write(value) for name, value in fields.items()}
+        values = self._values.fields(self._where, handle, fields)
         self._write("set", handle=self._link.number_of(handle), values=values)
 
     def add(self, handle: Handle, field: str, delta: int, *, least: int | None = None, most: int | None = None) -> None:
@@ -91,8 +101,8 @@ class _Writer(Context):
 
         If the sum would be out of bounds, the commit raises `OutOfBoundsError`.
         """
-        delta, least, most = self._values.write([delta, least, most])
-        name = self._values.component_for(field)
+        delta, least, most = (self._values.write.value(field, _LONG, each) for each in (delta, least, most))
+        name = self._values.component(self._where, handle, field)
         self._write("add", handle=self._link.number_of(handle), field=name, delta=delta, least=least, most=most)
 
     def set_root(self, name: str, handle: Handle | None) -> None:
@@ -105,7 +115,41 @@ class _Writer(Context):
 
     def send(self, channel: Handle, message: Any) -> None:
         """Sends a record, which keeps alive whatever it points to."""
-        self._write("channel.send", channel=self._link.number_of(channel), message=self._values.write(message))
+        self._write("channel.send", channel=self._link.number_of(channel), message=self._record("message", message))
+
+    @overload
+    def receive(self, channel: Handle, *, timeout: float) -> Record | None: ...
+    @overload
+    def receive(self, channel: Handle, record: type[T], *, timeout: float) -> T | None: ...
+    @overload
+    def receive(self, channel: Handle, record: Any, *, timeout: float) -> Any: ...
+    def receive(self, channel: Handle, record: Any = dict, *, timeout: float) -> Any:
+        """The next message, or None if none comes in time. If this raises, the message stays in its channel.
+
+        In a transaction the commit removes it, so its work is done exactly once. In a scope it is removed as this
+        returns, so if this program then dies, it has had the message.
+        """
+        read = self._reader(record)
+        try:
+            offer = self._call("channel.receive", channel=self._link.number_of(channel), timeout=timeout)
+            if offer is None:
+                return None
+            self._has_written = True
+            try:
+                message = _decoded(read, offer["message"])
+            except DriftwoodError as failure:
+                self._settle(offer, "unreadable" if isinstance(failure, UnreadableMessageError) else "refused", None)
+                raise
+            return self._settle(offer, "taken", message)
+        except DriftwoodError:
+            raise
+        except BaseException:
+            self._gateway.give_up()
+            raise
+
+    def _settle(self, offer: dict[str, Any], verdict: str, result: T) -> T:
+        """T2: nothing may come between this and the caller's having the result, not even a signal's handler."""
+        return self._gateway.tell_and_give("channel.settle", {"offer": offer["offer"], "verdict": verdict}, result)
 
     def acknowledge(self, *leases: "Lease[Any]") -> None:
         """Removes leased messages from their channels, all of them or none."""
@@ -120,7 +164,6 @@ class Transaction(_Writer):
 
     def __init__(self, values: Values, number: int) -> None:
         super().__init__(values, number)
-        self._has_written = False
         self._latest_failure: DriftwoodError | None = None
 
     def _call(self, method: str, **params: Any) -> Any:
@@ -140,14 +183,14 @@ class Transaction(_Writer):
 
     def get_field(self, handle: Handle, field: str, hint: Any = Any) -> Any:
         """One field, as the annotation `hint` would have it. Others may write or add to the rest meanwhile."""
-        found = self._call("getField", handle=self._link.number_of(handle), field=self._values.component_for(field))
-        return keeping_none(self._values.reader(found["type"], hint))(found["value"])
+        name = self._values.component(self._where, handle, field)
+        found = self._call("getField", handle=self._link.number_of(handle), field=name)
+        return keeping_none(self._values.read.value(found["type"], hint))(found["value"])
 
     def expect(self, handle: Handle, /, **fields: Any) -> None:
         """Unless the fields have these values at the commit, that raises `ExpectationError`."""
-        for name, value in fields.items():
-            field = self._values.component_for(name)
-            self._call("expect", handle=self._link.number_of(handle), field=field, value=self._values.write(value))
+        for name, value in self._values.fields(self._where, handle, fields).items():
+            self._call("expect", handle=self._link.number_of(handle), field=name, value=value)
 
     def declare(self, record: type | str, *, near: Handle | None = None) -> Handle:
         """A handle on an object that will be `define`d later, so that new objects can form a ring."""
@@ -156,19 +199,7 @@ class Transaction(_Writer):
         return made
 
     def define(self, declared: Handle, value: Any) -> None:
-        self._write("define", handle=self._link.number_of(declared), value=self._values.write(value))
-
-    @overload
-    def receive(self, channel: Handle, *, timeout: float) -> Record | None: ...
-    @overload
-    def receive(self, channel: Handle, record: type[T], *, timeout: float) -> T | None: ...
-    @overload
-    def receive(self, channel: Handle, record: Any, *, timeout: float) -> Any: ...
-    def receive(self, channel: Handle, record: Any = dict, *, timeout: float) -> Any:
-        """The next message, or None if none comes in time. The commit removes it, so its work is done exactly once."""
-        read = keeping_none(self._reader(record))
-        types = [heap_name(each) for each in records_in(record)]
-        return self._write("channel.receive", read, channel=self._link.number_of(channel), timeout=timeout, types=types)
+        self._write("define", handle=self._link.number_of(declared), value=self._record("value", value))
 
 
 class Lease(Generic[T]):
@@ -186,10 +217,7 @@ class Lease(Generic[T]):
     def message(self) -> T:
         if "unreadable" in self._wire:
             raise UnreadableMessageError(self._wire["unreadable"])
-        try:
-            return self._read(copy.deepcopy(self._wire["message"]))
-        except WrongTypeError as cause:
-            raise UnreadableMessageError(f"a message can't be read, and stays in its channel: {cause}") from cause
+        return _decoded(self._read, copy.deepcopy(self._wire["message"]))
 
     def acknowledge(self) -> None:
         """Removes the message from its channel, or raises `LeaseEndedError`."""
@@ -202,10 +230,6 @@ class Lease(Generic[T]):
 
 class Scope(_Writer):
     """Owns the handles that its calls give, which keep their objects alive until it closes. Threads may share it."""
-
-    def __init__(self, values: Values, number: int, deadline: float) -> None:
-        super().__init__(values, number)
-        self._deadline = deadline
 
     def __enter__(self) -> Self:
         return self
@@ -222,9 +246,12 @@ class Scope(_Writer):
 
     def roots(self) -> Iterator[str]:
         """The names of the roots, in order."""
+        return Unbroken(self._pages_of_roots())
+
+    def _pages_of_roots(self) -> Generator[list[str], None, None]:
         names = [""]
         while names := self._call("listRoots", after=names[-1]):
-            yield from names
+            yield names
 
     def transact(self, body: Callable[[Transaction], T]) -> T:
         """Runs a strictly serializable transaction, and gives what its body does.
@@ -298,20 +325,3 @@ class Scope(_Writer):
             "channel.lease", channel=self._link.number_of(channel), seconds=seconds, timeout=timeout, most=most
         )
         return [Lease(self, each, read) for each in found]
-
-    @overload
-    def receive(self, channel: Handle, *, timeout: float) -> Record | None: ...
-    @overload
-    def receive(self, channel: Handle, record: type[T], *, timeout: float) -> T | None: ...
-    @overload
-    def receive(self, channel: Handle, record: Any, *, timeout: float) -> Any: ...
-    def receive(self, channel: Handle, record: Any = dict, *, timeout: float) -> Any:
-        """The next message, or None if none comes in time. If this program then dies, it has had the message."""
-        for lease in self.lease(channel, record, seconds=max(self._deadline, _LEAST_LEASE_SECONDS), timeout=timeout):
-            message = lease.message
-            # If that fails, the message may be gone or may come again. To return it loses nothing either way.
-            with contextlib.suppress(DriftwoodError):
-                lease.acknowledge()
-            lease.release()
-            return message
-        return None

@@ -48,12 +48,8 @@ final class EntryInput {
         } catch (JsonProcessingException e) {
             int reached = parser.currentLocation().getLineNr();
             if (!hasBegun) line = reached;
-            // Jackson goes on to name its own settings, and the source.
-            String reason = e.getOriginalMessage()
-                    .replaceFirst(
-                            "(?s)( \\((start marker|for \\w+ starting) at|: enable `| \\(not recognized as).*", "");
             throw new BadArgumentException(
-                    "it is not JSON" + (reached == line ? "" : " by line " + reached) + ": " + reason);
+                    "it is not JSON" + (reached == line ? "" : " by line " + reached) + ": " + Json.reasonFor(e));
         } catch (IOException e) {
             line = parser.currentLocation().getLineNr();
             throw new BadArgumentException("it can't be read: " + e.getMessage());

@@ -1,6 +1,9 @@
 package io.driftwood.gateway;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.core.JsonGenerator;
+import io.driftwood.admin.json.Json;
 import io.driftwood.admin.json.ValueReader;
 import io.driftwood.admin.json.ValueWriter;
 import io.driftwood.client.BadArgumentException;
@@ -12,16 +15,22 @@ import io.driftwood.client.typed.Classless;
 import io.driftwood.client.typed.Handle;
 import io.driftwood.client.typed.HeapType;
 import io.driftwood.client.typed.PlainRecord;
+import io.driftwood.gateway.HandleTable.Held;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One call on a map that is open. */
 final class CallOnMap {
+    /** Names the components of a value that its caller has no place for, and only sends back as it read them. */
+    private static final String CARRIED = "@carried";
+
     private final RpcCall call;
     private final Work work;
     private final PlainMap map;
@@ -106,16 +115,41 @@ final class CallOnMap {
                     : entries.put(work.context(), key, value));
             return;
         }
-        Classless value = record("value", call.json("value"));
+        Classless value = record("value", key, call.json("value"));
         displacing(() -> onlyIfAbsent
                 ? entries.putIfAbsent(work.context(), key, value)
                 : entries.put(work.context(), key, value));
     }
 
-    private PlainRecord record(String what, @Nullable Object json) {
-        PlainRecord value = work.reader().record(what, map.valueType, json);
+    private PlainRecord record(String what, Object key, @Nullable Object json) {
+        ValueReader reader = work.reader(handlesFor(key));
+        if (json instanceof Map<?, ?> members && members.remove(CARRIED) instanceof List<?> carried) {
+            // The caller may have changed what a derived one comes from.
+            Map<?, ?> own = new HashMap<>(members);
+            carried.forEach(own::remove);
+            map.checkIndexesTake(work.context(), null, reader.record(what, map.valueType, own));
+            return reader.record(what, map.valueType, members);
+        }
+        PlainRecord value = reader.record(what, map.valueType, json);
         map.checkIndexesTake(work.context(), null, value);
         return value;
+    }
+
+    /** A value that was read in another scope may carry handles that its caller knows nothing of. Those that the key still has will do. */
+    private ValueReader.Handles handlesFor(Object key) {
+        Map<Long, Held> present = new HashMap<>();
+        return (json, target) -> {
+            Long id = HandleTable.idOfStale(call.numbers(), work.table().heap, json);
+            if (id != null && present.isEmpty()) {
+                ValueWriter collector = work.writer((handle, itsTarget, out) -> {
+                    if (!handle.isPending()) present.put(handle.id(), new Held(handle, itsTarget));
+                    out.writeNull();
+                });
+                var _ = Json.text(out -> value(collector, map, entries.get(work.context(), key), out));
+            }
+            Held same = id == null ? null : present.get(id);
+            return work.pointingTo(same != null ? same : work.held(json), target);
+        };
     }
 
     void remove() {
@@ -131,10 +165,10 @@ final class CallOnMap {
         List<?> values = call.list("values");
         if (keys.size() != values.size()) throw new BadArgumentException("there must be a value for each key");
         Map<Object, Classless> given = new LinkedHashMap<>();
-        for (int at = 0; at < keys.size(); at++)
-            given.put(
-                    work.reader().key(map.keyType(), keys.get(at)),
-                    record(String.valueOf(keys.get(at)), values.get(at)));
+        for (int at = 0; at < keys.size(); at++) {
+            Object key = work.reader().key(map.keyType(), keys.get(at));
+            given.put(key, record(String.valueOf(keys.get(at)), key, values.get(at)));
+        }
         call.write(() -> entries.putAll(work.context(), given));
     }
 
@@ -153,6 +187,17 @@ final class CallOnMap {
 
     void find() {
         stream(map.find(work.context(), call.text("index"), this::rangeOf));
+    }
+
+    /** Of its keys, as a search would have it now. */
+    void indexType() {
+        var type = new AtomicReference<HeapType>();
+        map.find(work.context(), call.text("index"), keys -> {
+                    type.set(keys);
+                    return PlainRange.ALL;
+                })
+                .close();
+        call.replyWith(ServedHeap.treeOf(requireNonNull(type.get())));
     }
 
     private PlainRange rangeOf(HeapType keys) {

@@ -2,6 +2,7 @@ package io.driftwood.gateway;
 
 import io.driftwood.admin.json.Json;
 import io.driftwood.client.Draft;
+import io.driftwood.client.DriftwoodException;
 import io.driftwood.client.LeasedMessage;
 import io.driftwood.client.Message;
 import io.driftwood.client.Place;
@@ -9,10 +10,13 @@ import io.driftwood.client.Ref;
 import io.driftwood.client.WrongTypeException;
 import io.driftwood.client.typed.HeapType;
 import io.driftwood.client.typed.TypedTransaction;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
-/** The calls on channels. A plain receive is a lease that the caller acknowledges once it has the message, so none is lost in the pipe. */
+/** The calls on channels. */
 final class ChannelCalls {
     private record Leased(LeasedMessage<Message> lease) implements Numbering.Closing {
         @Override
@@ -43,18 +47,23 @@ final class ChannelCalls {
         });
     }
 
-    /** In a transaction. A message that is of none of the types that are wanted stays in its channel. */
-    static void receive(RpcCall call) {
+    /** The caller is {@link Offer offered} the message. */
+    static void receive(RpcCall call) throws InterruptedException {
         Work work = Work.of(call);
         Ref channel = work.held(call.json("channel")).ref;
-        List<?> wanted = call.has("types") ? call.list("types") : List.of();
-        Optional<String> message = work.tx().raw().receive(channel, call.seconds("timeout"), found -> {
-            String type = work.table().heap.types().of(found.view()).name();
-            if (!wanted.isEmpty() && wanted.stream().noneMatch(name -> Json.isNameOf(String.valueOf(name), type)))
-                throw new WrongTypeException("expected one of " + wanted + ", but found a " + type);
-            return textOf(work, found);
-        });
-        call.reply(out -> out.writeRawValue(message.orElse("null")));
+        Duration timeout = call.seconds("timeout");
+        var offer = new Offer();
+        Function<Message, Offer> handOver = found -> offer.make(call, work.table().number, textOf(work, found));
+        try {
+            Optional<Offer> taken = work.context() instanceof TypedTransaction tx
+                    ? tx.raw().receive(channel, timeout, handOver)
+                    : work.scope().raw().receive(channel, timeout, CompletableFuture::completedFuture, handOver);
+            if (taken.isEmpty()) call.replyWith(null);
+        } catch (DriftwoodException notReceived) {
+            if (!offer.isMade) throw notReceived;
+        } finally {
+            offer.receiveHasEnded();
+        }
     }
 
     private static String textOf(Work work, Message message) {

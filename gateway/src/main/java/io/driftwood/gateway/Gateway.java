@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** Serves one caller, until its input ends. */
 public final class Gateway {
     /** It rises with any change that an older caller could misread. */
-    private static final int PROTOCOL = 1;
+    private static final int PROTOCOL = 2;
 
     private final Pipes pipes;
     private final Numbering numbers = new Numbering();
@@ -45,6 +45,8 @@ public final class Gateway {
             entry(
                     "readTypes",
                     call -> call.write(() -> ServedHeap.in(call).types().readAgain())),
+            entry("recordsFor", ServedHeap::recordsFor),
+            entry("recordOf", ObjectCalls::recordOf),
             entry("scope", ObjectCalls::scope),
             entry("keep", ObjectCalls::keep),
             entry("objectId", ObjectCalls::objectId),
@@ -74,12 +76,14 @@ public final class Gateway {
             entry("map.expect", call -> new CallOnMap(call).expect()),
             entry("map.scan", call -> new CallOnMap(call).scan()),
             entry("map.find", call -> new CallOnMap(call).find()),
+            entry("map.indexType", call -> new CallOnMap(call).indexType()),
             entry("map.visit", CallOnMap::visit),
             entry("map.changes", CallOnMap::changes),
             entry("next", RowPages::next),
             entry("channel.open", ChannelCalls::open),
             entry("channel.send", ChannelCalls::send),
             entry("channel.receive", ChannelCalls::receive),
+            entry("channel.settle", Offer::settle),
             entry("channel.lease", ChannelCalls::lease),
             entry("channel.acknowledge", ChannelCalls::acknowledge),
             entry("view.open", this::openView),
@@ -133,10 +137,17 @@ public final class Gateway {
                     + call.whole("protocol") + ". Use the package and the command of one release");
         if (heap != null) throw new BadArgumentException("it has been told to connect already");
         Driftwood connected = Driftwood.connect(cluster.get());
+        // As in an object's id: a salvage keeps it, and a restore does not.
+        long id = connected.objectId(0).cluster();
+        if (call.whole("cluster", id) != id) {
+            connected.close();
+            throw new BadArgumentException("the seeds now lead to another cluster than the one that this program"
+                    + " joined, or to one that has been restored. To use that, connect again");
+        }
         heap = connected;
         ServedHeap served =
                 numbers.make(Numbering.NOBODY, own -> ServedHeap.of(own, connected, isWidened, null, pipes));
-        call.replyWith(Map.of("heap", served.number(), "program", connected.programId()));
+        call.replyWith(Map.of("heap", served.number(), "program", connected.programId(), "cluster", id));
     }
 
     private static void outcome(RpcCall call) throws InterruptedException, ExecutionException {
@@ -151,8 +162,14 @@ public final class Gateway {
         }
     }
 
+    private Driftwood connected() {
+        Driftwood connected = heap;
+        if (connected == null) throw new BadArgumentException("it has not been told to connect");
+        return connected;
+    }
+
     private void openView(RpcCall call) {
-        HeapViews server = views.get();
+        HeapViews server = views.get().of(connected());
         HeapView view = switch (call.text("which")) {
             case "new" -> server.take();
             case "latest" -> server.latest();
@@ -161,8 +178,9 @@ public final class Gateway {
             default -> throw new BadArgumentException("a view is new, latest, asOf or exactly");
         };
         try {
+            view.checkIsOf(connected());
             ServedHeap served =
-                    numbers.make(Numbering.NOBODY, own -> ServedHeap.of(own, view.heap(), false, view, pipes));
+                    numbers.make(Numbering.NOBODY, number -> ServedHeap.of(number, view.heap(), false, view, pipes));
             call.replyWith(
                     Map.of("heap", served.number(), "instant", view.instant().toString()));
         } catch (RuntimeException e) {
@@ -176,6 +194,8 @@ public final class Gateway {
     }
 
     private void listViews(RpcCall call) {
-        call.replyWith(views.get().list().stream().map(Instant::toString).toList());
+        call.replyWith(views.get().of(connected()).list().stream()
+                .map(Instant::toString)
+                .toList());
     }
 }

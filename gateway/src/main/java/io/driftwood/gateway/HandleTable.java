@@ -89,13 +89,26 @@ final class HandleTable implements Numbering.Closing {
                 .toList();
     }
 
-    /** @param json as in {@code {"@handle":[3,0]}} */
+    /** @param json as in {@code {"@handle":[3,0,null]}} */
     static Held find(Numbering numbers, @Nullable Object json) {
-        if (!(json instanceof Map<?, ?> members && members.get(MEMBER) instanceof List<?> pair && pair.size() == 2))
-            throw new BadArgumentException("expected a handle, but found " + json);
+        List<?> wire = partsOf(json);
         HandleTable table = numbers.get(
-                RpcCall.wholeIn(pair.get(0), "a table"), HandleTable.class, "the handle's scope or attempt");
-        return table.at(RpcCall.wholeIn(pair.get(1), "a handle's place"));
+                RpcCall.wholeIn(wire.get(0), "a table"), HandleTable.class, "the handle's scope or attempt");
+        return table.at(RpcCall.wholeIn(wire.get(1), "a handle's place"));
+    }
+
+    /** Its object's id, if it has one, and is of no use in this heap: its scope has closed, or is a view's. */
+    static @Nullable Long idOfStale(Numbering numbers, ServedHeap heap, Object json) {
+        List<?> wire = partsOf(json);
+        Object table = numbers.find(RpcCall.wholeIn(wire.get(0), "a table"));
+        if (wire.get(2) == null || (table instanceof HandleTable open && open.heap == heap)) return null;
+        return RpcCall.wholeIn(wire.get(2), "an id");
+    }
+
+    private static List<?> partsOf(@Nullable Object json) {
+        if (json instanceof Map<?, ?> members && members.get(MEMBER) instanceof List<?> wire && wire.size() == 3)
+            return wire;
+        throw new BadArgumentException("expected a handle, but found " + json);
     }
 
     static boolean isHandle(@Nullable Object json) {

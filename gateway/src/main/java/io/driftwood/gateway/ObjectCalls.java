@@ -51,6 +51,11 @@ final class ObjectCalls {
                 .toString());
     }
 
+    static void recordOf(RpcCall call) {
+        Work work = Work.of(call);
+        call.replyWith(work.recordOf(work.held(call.json("handle"))).name());
+    }
+
     static void get(RpcCall call) {
         Work work = Work.of(call);
         Held handle = work.held(call.json("handle"));

@@ -1,6 +1,9 @@
 package io.driftwood.gateway;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
 import io.driftwood.admin.json.Json;
 import java.io.BufferedReader;
 import java.io.ByteArrayOutputStream;
@@ -10,6 +13,7 @@ import java.io.InputStreamReader;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -32,6 +36,10 @@ final class Pipes {
 
     private final BufferedReader in;
     private final OutputStream out;
+
+    /** By their names. Only the thread that reads uses it. */
+    private final Map<String, StringBuilder> begun = new HashMap<>();
+
     private final CompletableFuture<Void> ended = new CompletableFuture<>();
 
     Pipes(InputStream in, OutputStream out) {
@@ -62,16 +70,51 @@ final class Pipes {
 
     private @Nullable Map<?, ?> next() throws IOException {
         for (String line = in.readLine(); line != null; line = in.readLine()) {
-            if (line.isBlank()) continue;
-            try {
-                if (Json.TREES.readValue(line.getBytes(StandardCharsets.ISO_8859_1)) instanceof Map<?, ?> request
-                        && request.get("method") instanceof String) return request;
-                fail(null, NO_REQUEST, "a request is an object with a method", null);
-            } catch (IOException e) {
-                fail(null, NOT_JSON, String.valueOf(e.getMessage()), null);
-            }
+            String whole = joined(line);
+            Map<?, ?> request = whole.isBlank() ? null : requestIn(whole.getBytes(StandardCharsets.ISO_8859_1));
+            if (request != null) return request;
         }
         return null;
+    }
+
+    /** A long request may come in parts, between which others may. It gives nothing until the last. */
+    private String joined(String line) {
+        int space = line.startsWith("+") || line.startsWith("=") ? line.indexOf(' ') : -1;
+        if (space < 0) return line;
+        String name = line.substring(1, space);
+        StringBuilder parts = begun.computeIfAbsent(name, _ -> new StringBuilder());
+        parts.append(line, space + 1, line.length());
+        if (line.startsWith("+")) return "";
+        begun.remove(name);
+        return parts.toString();
+    }
+
+    /** Null if it is none, which has been answered. */
+    private @Nullable Map<?, ?> requestIn(byte[] text) {
+        try {
+            if (Json.TREES.readValue(text) instanceof Map<?, ?> request && request.get("method") instanceof String)
+                return request;
+            fail(idIn(text), NO_REQUEST, "a request is an object with a method", null);
+        } catch (IOException | RuntimeException | OutOfMemoryError e) {
+            String reason = e instanceof JsonProcessingException parsing ? Json.reasonFor(parsing) : e.toString();
+            fail(idIn(text), NOT_JSON, "the request can't be read: " + reason, null);
+        }
+        return null;
+    }
+
+    /** Null unless it comes before whatever is wrong. */
+    private static @Nullable Object idIn(byte[] text) {
+        try (JsonParser in = Json.FACTORY.createParser(text)) {
+            if (in.nextToken() != JsonToken.START_OBJECT) return null;
+            for (String name = in.nextFieldName(); name != null; name = in.nextFieldName()) {
+                in.nextToken();
+                if (name.equals("id")) return Json.TREES.readValue(in);
+                in.skipChildren();
+            }
+            return null;
+        } catch (IOException | RuntimeException unreadable) {
+            return null;
+        }
     }
 
     void reply(@Nullable Object id, Json.Writing result) {

@@ -7,6 +7,7 @@ import io.driftwood.client.typed.HeapType;
 import io.driftwood.client.typed.HeapTypes;
 import io.driftwood.client.typed.Schema;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,10 @@ record ServedHeap(
         return call.numbered("heap", ServedHeap.class, "the heap or the view");
     }
 
+    static void recordsFor(RpcCall call) {
+        call.replyWith(List.copyOf(in(call).types.current().recordsFor(call.text("place"))));
+    }
+
     private static Map<String, ?> recordsOf(HeapTypes types) {
         Map<String, Object> records = new LinkedHashMap<>();
         for (HeapTypes.Declared record : types.records()) {
@@ -49,7 +54,8 @@ record ServedHeap(
         return Map.of(
                 "form", type.form().name(),
                 "name", type.name(),
-                "arguments", type.arguments().stream().map(ServedHeap::treeOf).toList());
+                "arguments", type.arguments().stream().map(ServedHeap::treeOf).toList(),
+                "parts", type.parts());
     }
 
     /** Only the end of the input closes the cluster's client. */

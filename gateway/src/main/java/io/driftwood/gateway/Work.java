@@ -94,12 +94,19 @@ record Work(Numbering numbers, HandleTable table, Context context) {
     }
 
     ValueReader reader() {
-        return new ValueReader(table.heap.types(), table.heap.isWidened(), true, this::pointingTo);
+        return reader(this::pointingTo);
+    }
+
+    ValueReader reader(ValueReader.Handles handles) {
+        return new ValueReader(table.heap.types(), table.heap.isWidened(), true, handles);
     }
 
     /** Java's compiler checks this for its programs, whose reads would fail on a handle of another type. */
     Ref pointingTo(@Nullable Object json, String target) {
-        Held handle = held(json);
+        return pointingTo(held(json), target);
+    }
+
+    Ref pointingTo(Held handle, String target) {
         if (target.equals(HeapType.ANY) || target.equals(handle.target)) return handle.ref;
         String found = recordOf(handle).name();
         if (table.heap.types().current().recordsFor(target).contains(found)
@@ -108,8 +115,11 @@ record Work(Numbering numbers, HandleTable table, Context context) {
     }
 
     ValueWriter writer() {
-        return new ValueWriter(
-                table.heap.types(), true, (handle, target, out) -> table.write(handle, target, null, out), this::read);
+        return writer((handle, target, out) -> table.write(handle, target, null, out));
+    }
+
+    ValueWriter writer(ValueWriter.Handles handles) {
+        return new ValueWriter(table.heap.types(), true, handles, this::read);
     }
 
     /** @param result a {@link Ref}, a {@link Handle} or null */

@@ -2,7 +2,9 @@ package io.driftwood.admin.json;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParseException;
 import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
@@ -25,12 +27,17 @@ public final class Json {
     public static final String TYPE = "@type";
 
     public static final JsonFactory FACTORY = JsonFactory.builder()
+            // Members' names are data here, and regular ones crowd the table that Jackson keeps of them. Without that
+            // table it would read through a Reader, which takes bad UTF-8 for U+FFFD.
+            .disable(JsonFactory.Feature.FAIL_ON_SYMBOL_HASH_OVERFLOW)
+            .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
+            .enable(StreamReadFeature.USE_FAST_BIG_NUMBER_PARSER)
             .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
             .enable(StreamWriteFeature.USE_FAST_DOUBLE_WRITER)
             .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
             .streamReadConstraints(StreamReadConstraints.builder()
                     .maxNumberLength(3 * Limit.OBJECT_BYTES.max())
-                    // The heap's own limits refuse these. A request that can't be parsed would end the gateway.
+                    // The heap's own limits refuse these, and can say where they are.
                     .maxNameLength(Integer.MAX_VALUE)
                     .maxStringLength(Integer.MAX_VALUE)
                     .build())
@@ -53,6 +60,12 @@ public final class Json {
         return record.equals(word) || record.endsWith("." + word) || record.endsWith("$" + word);
     }
 
+    /** Jackson goes on to name its own settings, and the source. */
+    public static String reasonFor(JsonProcessingException failure) {
+        return failure.getOriginalMessage()
+                .replaceFirst("(?s)( \\((start marker|for \\w+ starting) at|: enable `| \\(not recognized as).*", "");
+    }
+
     public static String text(Writing value) {
         var text = new StringWriter();
         try (JsonGenerator out = FACTORY.createGenerator(text)) {
@@ -69,8 +82,12 @@ public final class Json {
         public Number deserialize(JsonParser in, DeserializationContext context) throws IOException {
             if (in.hasToken(JsonToken.VALUE_NUMBER_INT)) return in.getNumberValue();
             if (in.isNaN()) return in.getDoubleValue();
-            BigDecimal exact = in.getDecimalValue();
-            return exact.signum() == 0 && in.getText().startsWith("-") ? (Number) Double.valueOf(-0.0) : exact;
+            try {
+                BigDecimal exact = in.getDecimalValue();
+                return exact.signum() == 0 && in.getText().startsWith("-") ? (Number) Double.valueOf(-0.0) : exact;
+            } catch (NumberFormatException | ArithmeticException e) {
+                throw new JsonParseException(in, "a number's exponent is too large", e);
+            }
         }
     }
 }

@@ -1,0 +1,211 @@
+"""Python's values as the gateway's JSON, by the types that the heap has declared for their places."""
+
+import dataclasses
+from collections.abc import Collection, Iterable, Mapping
+from functools import partial
+from typing import Any
+
+from . import _simple
+from ._classes import TYPE, Plan, component_for, heap_name, is_name_of, lacking
+from ._declarations import Declarations, Type
+from ._handles import Handle
+from ._simple import ALWAYS_PLAIN, Convert, Mistake, expected
+from .errors import BadArgumentError
+
+CARRIED = "@carried"
+_MAX_SHOWN_CHARS = 60
+_ARRAYS = (list, tuple, set, frozenset)
+
+
+class Writers:
+    """Those of one heap or view. A value that is not of its type is a `BadArgumentError`, which says where it is."""
+
+    def __init__(self, declared: Declarations) -> None:
+        self._declared = declared
+
+    def record(self, what: str, place: str, value: Any) -> Any:
+        return self._checked(what, partial(self._record, place), value)
+
+    def entry(self, what: str, place: str, value: Any) -> Any:
+        """A map's value. The gateway is told what it only carries along, as a derived component may be out of date."""
+        if isinstance(value, Handle):
+            return self._declared.link.number_of(value)
+        members = self.record(what, place, value)
+        rest = lacking.get(value)
+        if rest:
+            members[CARRIED] = list(rest[1])
+        return members
+
+    def value(self, what: str, of: Type, value: Any) -> Any:
+        return self._checked(what, self._writer(of), value)
+
+    def key(self, of: Type) -> Convert:
+        return partial(self._checked, "key", self._writer(of))
+
+    def _checked(self, what: str, write: Convert, value: Any, may_read_again: bool = True) -> Any:
+        try:
+            return write(value)
+        except Mistake as mistake:
+            if not (mistake.may_be_news and may_read_again):
+                raise BadArgumentError(f"{what}{mistake.path}: {mistake}") from None
+        except RecursionError:
+            raise BadArgumentError(f"{what} is nested too deeply, or holds itself") from None
+        self._declared.read_again()
+        return self._checked(what, write, value, False)
+
+    def _writer(self, of: Type) -> Convert:
+        held = list(map(self._writer, of["arguments"]))
+        match of["form"]:
+            case "SIMPLE":
+                return _simple.WRITERS[of["name"]]
+            case "ENUM":
+                return _simple.write_constant
+            case "HANDLE":
+                return self._handle
+            case "RECORD" | "SEALED":
+                return partial(self._record, of["name"])
+            case "OPTIONAL":
+                return held[0]
+            case "KEY_RECORD":
+                return partial(_key_record, dict(zip(of["parts"], held, strict=True)))
+            case "MAP":
+                return partial(_entries, partial(_pair, *held))
+            case _:
+                return partial(_elements, held[0])
+
+    def _handle(self, value: Any) -> Any:
+        if value is not None and not isinstance(value, Handle):
+            raise expected("a handle", value)
+        return value and self._declared.link.number_of(value)
+
+    def _record(self, place: str, value: Any) -> Any:
+        kind = type(value)
+        if kind is not dict and dataclasses.is_dataclass(kind):
+            return self._declared.once(self._of_instances, place, kind)(value)
+        if kind is dict or isinstance(value, Mapping):
+            word = value.get(TYPE)
+            if not isinstance(word, str) and TYPE in value:
+                raise expected("a record's name", word)
+            return self._declared.once(self._of_dicts, place, word)(value)
+        if value is not None:
+            raise expected("a dataclass or a dict", value)
+        return None
+
+    def _named(self, place: str, word: str) -> str:
+        choices = self._declared.records_for(place)
+        meant = [word] if word in choices else [each for each in choices if is_name_of(word, each)]
+        if len(meant) > 1:
+            raise Mistake(f"{_shown(word)} may be {' or '.join(meant)}")
+        if not meant:
+            raise _unknown(f"no record called {_shown(word)} can be here", choices)
+        return meant[0]
+
+    def _components(self, record: str) -> dict[str, Convert]:
+        return {name: self._writer(of) for name, of in self._declared.records[record].items()}
+
+    def _of_instances(self, place: str, kind: type) -> Convert:
+        record = self._named(place, heap_name(kind))
+        fields = self._declared.plan(record, kind).components.items()
+        write_members = self._of_dicts(place, record)
+
+        def write(instance: Any) -> Any:
+            members = {name: getattr(instance, field) for field, name in fields}
+            members[TYPE] = record
+            if rest := lacking.get(instance):
+                as_in_dict, json = rest
+                members = as_in_dict(json) | members
+            return write_members(members)
+
+        return write
+
+    def _of_dicts(self, place: str, word: str | None) -> Convert:
+        """One that has no name is of the record that it replaces, which only the gateway will know."""
+        records = self._declared.records_for(place) if word is None else [self._named(place, word)]
+        choices: dict[str, list[Convert]] = {}
+        for record in records:
+            for name, write in self._components(record).items():
+                choices.setdefault(name, []).append(write)
+        writers = {name: each[0] if len(each) == 1 else partial(_agreed, each) for name, each in choices.items()}
+        return partial(_members, writers | {TYPE: _simple.WRITERS["String"]}, " or ".join(records), "component")
+
+
+def _members(writers: dict[str, Convert], owner: str, member: str, value: Mapping[Any, Any]) -> dict[str, Any]:
+    if not writers.keys() >= value.keys():
+        name = next(each for each in value if each not in writers)
+        raise _unknown(f"{owner} has no {member} called {_shown(name)}", [each for each in writers if each != TYPE])
+    members = dict(value)
+    try:
+        for name, each in members.items():
+            if type(each) not in ALWAYS_PLAIN:
+                members[name] = writers[name](each)
+    except Mistake as mistake:
+        mistake.inside(name)
+        raise
+    return members
+
+
+def _agreed(writers: list[Convert], value: Any) -> Any:
+    """For a component that several records have."""
+    first = writers[0](value)
+    if any(write(value) != first for write in writers[1:]) and value == value:
+        raise Mistake(f'its type depends on the record, so name that with a member "{TYPE}"')
+    return first
+
+
+def _each(write: Convert, values: Iterable[Any]) -> list[Any]:
+    written: list[Any] = []
+    try:
+        for value in values:
+            written.append(write(value))
+    except Mistake as mistake:
+        mistake.inside(len(written))
+        raise
+    return written
+
+
+def _elements(write: Convert, value: Any) -> Any:
+    if isinstance(value, _ARRAYS):
+        return _each(write, value)
+    if value is not None:
+        raise expected("a list or a set", value)
+    return None
+
+
+def _entries(write_pair: Convert, value: Any) -> Any:
+    if isinstance(value, Mapping):
+        return _each(write_pair, value.items())
+    if value is not None and not isinstance(value, _ARRAYS):
+        raise expected("a dict, or a list of pairs", value)
+    return _elements(write_pair, value)
+
+
+def _pair(write_key: Convert, write_value: Convert, pair: Any) -> list[Any]:
+    if not isinstance(pair, list | tuple) or len(pair) != 2:
+        raise expected("a pair of a key and a value", pair)
+    return [write_key(pair[0]), write_value(pair[1])]
+
+
+def _key_record(parts: dict[str, Convert], key: Any) -> Any:
+    """Whatever has names for its parts goes by those. A bound may have only the first parts, or be the first alone."""
+    if dataclasses.is_dataclass(type(key)):
+        key = {name: getattr(key, field) for field, name in Plan(type(key), parts).components.items()}
+    elif not isinstance(key, Mapping):
+        given = key if isinstance(key, list | tuple) else [key]
+        if len(given) > len(parts):
+            raise Mistake(f"its parts are {', '.join(parts)}, but it has {len(given)}")
+        key = dict(zip(_names_in(given, parts), given, strict=False))
+    return _members(parts, "it", "part", key)
+
+
+def _names_in(given: Any, parts: Collection[str]) -> Collection[str]:
+    """A NamedTuple is as any other tuple, unless one of its names is that of another part."""
+    own = [component_for(field, parts) for field in getattr(given, "_fields", ())]
+    return own if any(name != part and name in parts for name, part in zip(own, parts, strict=False)) else parts
+
+
+def _unknown(what: str, choices: Collection[str]) -> Mistake:
+    return Mistake(f"{what}, only {', '.join(choices) or 'none'}", may_be_news=True)
+
+
+def _shown(name: Any) -> str:
+    return ascii(name[:_MAX_SHOWN_CHARS]) if isinstance(name, str) else f"by a {type(name).__name__}"
