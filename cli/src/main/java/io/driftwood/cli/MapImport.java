@@ -153,7 +153,8 @@ final class MapImport {
         // An object's type never changes, so a peek will do, and the import conflicts only on what it reads to merge.
         Declared old = held == null ? null : target.types().of(tx.peek().raw().read(held.ref()));
         if (held == null || old == null || old.isImmutable()) map.entries.put(tx, key, value);
-        else if (old.number() == value.type().number()) value.setIn(tx.raw(), held.ref());
+        else if (old.number() == value.asReplacing(old).type().number())
+            value.asReplacing(old).setIn(tx.raw(), held.ref());
         else
             throw new BadArgumentException("the key's value is a " + old.name() + ", which can't become a "
                     + value.type().name() + " in place. Remove the key in a line before");

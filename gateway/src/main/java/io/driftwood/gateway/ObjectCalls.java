@@ -21,6 +21,7 @@ import io.driftwood.gateway.HandleTable.Held;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -98,8 +99,9 @@ final class ObjectCalls {
     }
 
     private static PlainField fieldOf(Work work, Held handle, String name) {
-        Declared record = work.recordOf(handle);
+        Declared first = work.recordOf(handle);
         HeapTypes types = work.table().heap.types().current();
+        Declared record = Objects.requireNonNullElse(types.numbered(first.number()), first);
         if (record.positionOf(name) < 0) {
             types = work.table().heap.types().readAgain();
             record = requireNonNull(types.numbered(record.number()));
@@ -155,7 +157,7 @@ final class ObjectCalls {
         Map<?, ?> given = call.given("values", Map.class);
         given.forEach((name, json) -> {
             fields.add(fieldOf(work, handle, (String) name));
-            values.add(work.reader().value((String) name, fields.getLast().type(), json));
+            values.add(work.reader().value(fields.getLast(), json));
         });
         call.write(() -> work.transact(tx -> {
             // A body may catch a refusal and go on, so none of the fields is set before all have been checked.
@@ -177,7 +179,7 @@ final class ObjectCalls {
             default ->
                 throw new BadArgumentException(field + " must be a long, an int, a short or a byte to be added to");
         };
-        long limit = work.table().heap.isWidened() ? Long.MAX_VALUE : own;
+        long limit = work.table().heap.isWidened() && field.type().mayBeWider() ? Long.MAX_VALUE : own;
         long least = Math.max(~limit, call.whole("least", ~limit));
         long most = Math.min(limit, call.whole("most", limit));
         long delta = call.whole("delta");
@@ -188,7 +190,7 @@ final class ObjectCalls {
         Work work = Work.of(call);
         Held handle = work.held(call.json("handle"));
         PlainField field = fieldOf(work, handle, call.text("field"));
-        Object value = work.reader().value(call.text("field"), field.type(), call.json("value"));
+        Object value = work.reader().value(field, call.json("value"));
         call.write(() -> field.expect(work.tx().raw(), handle.ref, value));
     }
 

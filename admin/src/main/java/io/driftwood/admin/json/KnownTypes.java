@@ -4,6 +4,7 @@ import io.driftwood.client.Driftwood;
 import io.driftwood.client.Scope;
 import io.driftwood.client.View;
 import io.driftwood.client.WrongTypeException;
+import io.driftwood.client.typed.HeapType;
 import io.driftwood.client.typed.HeapTypes;
 import io.driftwood.client.typed.HeapTypes.Declared;
 import java.util.List;
@@ -14,30 +15,35 @@ import org.jspecify.annotations.Nullable;
 
 /** A heap's declarations, which it reads again when it meets something that they lack. All threads share it, and its calls may block. */
 public final class KnownTypes {
+    private static final long MAX_RECENT_NS = 1_000_000_000;
+    private static final List<?> DIGITS = List.of("digits");
+
     private final Driftwood heap;
     private final Consumer<HeapTypes> listener;
     private volatile Reading latest;
 
     /** @param explained what has been met that even this reading may lack, as after a salvage */
-    private record Reading(HeapTypes types, int rejoins, Set<List<?>> explained) {}
+    private record Reading(HeapTypes types, long beganNs, int rejoins, Set<List<?>> explained) {}
 
-    /** @param listener is told of each reading before anything uses it */
+    /** @param listener is told of each reading that has news, before anything uses it */
     public KnownTypes(Driftwood heap, Consumer<HeapTypes> listener) {
         this.heap = heap;
         this.listener = listener;
-        latest = read(ConcurrentHashMap.newKeySet());
+        latest = read(null, ConcurrentHashMap.newKeySet());
     }
 
     public KnownTypes(Driftwood heap) {
         this(heap, _ -> {});
     }
 
-    private Reading read(Set<List<?>> explained) {
+    private Reading read(@Nullable HeapTypes before, Set<List<?>> explained) {
         int rejoins = heap.rejoins();
+        long beganNs = System.nanoTime();
         try (Scope scope = heap.scope()) {
             HeapTypes types = HeapTypes.read(scope);
-            listener.accept(types);
-            return new Reading(types, rejoins, explained);
+            if (before != null && types.isSameAs(before)) types = before;
+            else listener.accept(types);
+            return new Reading(types, beganNs, rejoins, explained);
         }
     }
 
@@ -47,8 +53,13 @@ public final class KnownTypes {
         return now.rejoins == heap.rejoins() ? now.types : readAgain();
     }
 
+    boolean isRecent() {
+        return System.nanoTime() - latest.beganNs < MAX_RECENT_NS;
+    }
+
     public synchronized HeapTypes readAgain() {
-        latest = read(latest.rejoins == heap.rejoins() ? latest.explained : ConcurrentHashMap.newKeySet());
+        latest =
+                read(latest.types, latest.rejoins == heap.rejoins() ? latest.explained : ConcurrentHashMap.newKeySet());
         return latest.types;
     }
 
@@ -67,6 +78,16 @@ public final class KnownTypes {
                     .numbered(object.type());
         if (record != null) return record;
         throw new WrongTypeException("expected a record, but the heap has no declaration of the type of " + object);
+    }
+
+    /** A number with more digits than its type shows that a program has widened that, and it must not be rounded when it comes back. */
+    void checkWidth(HeapType type, Object number) {
+        if (type.form() != HeapType.Form.SIMPLE
+                || !type.isRounded()
+                || type.rounded(number).equals(number)
+                || latest.explained.contains(DIGITS)) return;
+        // Unless an earlier release's tools have stored it.
+        if (current() == readAgain()) latest.explained.add(DIGITS);
     }
 
     /** For a nested record that has so many components. */

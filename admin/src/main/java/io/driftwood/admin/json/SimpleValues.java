@@ -1,9 +1,13 @@
 package io.driftwood.admin.json;
 
 import com.fasterxml.jackson.core.Base64Variants;
+import com.fasterxml.jackson.core.io.NumberInput;
 import io.driftwood.client.BadArgumentException;
 import io.driftwood.client.typed.HeapType;
+import io.driftwood.wire.Limit;
 import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.RoundingMode;
 import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
@@ -13,36 +17,48 @@ import java.time.LocalTime;
 import java.time.ZoneId;
 import java.time.ZonedDateTime;
 import java.util.UUID;
+import java.util.function.ToDoubleFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Reads the types that hold no others. A number or a boolean may be in quotes, as it must be to be a member's name. */
 public final class SimpleValues {
-    private static final String WIDENED = ". The heap remembers only a component's first width, so if your programs"
+    private static final String WIDENED = ". The heap has no note of this component's width, so if your programs"
             + " have widened it, say so with the option `widened`";
+
+    /** No whole number that fits in an object has more. */
+    private static final long MAX_DIGITS = (long) (Limit.OBJECT_BYTES.max() * Byte.SIZE * Math.log10(2));
+
+    /** Any double or long can be written out exactly in fewer characters. Reading a longer text could take minutes. */
+    private static final int MAX_PRIMITIVE_CHARS = 2_000;
+
+    /** An exponent that a widened decimal may have, and that costs a reader little to write out. */
+    private static final int MAX_KEPT_EXPONENT = 1_000;
 
     private static final Pattern LOOSE_TIME =
             Pattern.compile("(\\d{4}-\\d\\d-\\d\\d)[T ](.+?)(?:([+-]\\d\\d)(\\d\\d))?");
 
     private SimpleValues() {}
 
-    /** @param isWidened whether a number may be larger than its declared type allows */
-    public static Object plain(HeapType type, Object json, boolean isWidened) {
+    /** @param saysWidened whether a number may be larger than its type allows, if the heap has no note of its width */
+    public static Object plain(HeapType type, Object json, boolean saysWidened) {
+        boolean isWidened = saysWidened && type.mayBeWider();
         String name = type.name();
         try {
             return switch (name) {
                 case "String" -> type.toPlain(text(json));
                 case "long", "Long" -> whole(json);
-                case "int", "Integer" -> narrow(whole(json), Integer.MAX_VALUE, name, isWidened);
-                case "short", "Short" -> narrow(whole(json), Short.MAX_VALUE, name, isWidened);
-                case "byte", "Byte" -> narrow(whole(json), Byte.MAX_VALUE, name, isWidened);
-                case "double", "Double", "float", "Float" -> real(json, name.equalsIgnoreCase("float") && !isWidened);
+                case "int", "Integer" -> narrow(whole(json), Integer.MAX_VALUE, type, isWidened);
+                case "short", "Short" -> narrow(whole(json), Short.MAX_VALUE, type, isWidened);
+                case "byte", "Byte" -> narrow(whole(json), Byte.MAX_VALUE, type, isWidened);
+                case "double", "Double" -> real(json, BigDecimal::doubleValue);
+                case "float", "Float" -> single(json, type, isWidened);
                 case "boolean", "Boolean" -> Boolean.valueOf(matching(json.toString(), "true|false"));
                 case "char", "Character" ->
                     (long) matching(text(json), "(?s)[^\\x{10000}-\\x{10FFFF}]").charAt(0);
                 case "byte[]" -> Base64Variants.getDefaultVariant().decode(text(json));
                 case "BigDecimal" -> decimal(json);
-                case "BigInteger" -> wholeDecimal(decimal(json), isWidened);
+                case "BigInteger" -> wholeDecimal(decimal(json), type, isWidened);
                 default -> type.toPlain(parsed(name, text(json)));
             };
         } catch (IllegalArgumentException | ArithmeticException | DateTimeException e) {
@@ -106,35 +122,60 @@ public final class SimpleValues {
     }
 
     private static BigDecimal decimal(Object json) {
-        return json instanceof BigDecimal exact
-                ? exact
-                : new BigDecimal(json instanceof Number ? json.toString() : text(json));
+        return decimal(json, MAX_DIGITS + MAX_PRIMITIVE_CHARS);
+    }
+
+    private static BigDecimal decimal(Object json, long maxChars) {
+        if (json instanceof BigDecimal exact) return exact;
+        if (json instanceof BigInteger whole) return new BigDecimal(whole);
+        String text = json instanceof Number ? json.toString() : text(json);
+        if (text.length() > maxChars) throw new IllegalArgumentException();
+        return NumberInput.parseBigDecimal(text, text.length() > MAX_PRIMITIVE_CHARS);
     }
 
     private static long whole(Object json) {
-        return json instanceof Integer || json instanceof Long
-                ? ((Number) json).longValue()
-                : decimal(json).longValueExact();
+        if (json instanceof Integer || json instanceof Long) return ((Number) json).longValue();
+        BigDecimal given = decimal(json, MAX_PRIMITIVE_CHARS);
+        long value = given.longValueExact();
+        // It may be the shortest digits of a double, which stand for another number than they do as a decimal.
+        if (given.scale() < 0 && new BigDecimal((double) value).compareTo(given) != 0)
+            throw new BadArgumentException(given + " may have been rounded. Give a whole number with all its digits");
+        return value;
     }
 
-    private static long narrow(long value, long most, String type, boolean isWidened) {
+    private static long narrow(long value, long most, HeapType type, boolean isWidened) {
         if (isWidened || (value <= most && value >= -most - 1)) return value;
-        throw new BadArgumentException(value + " is too large for the type " + type + WIDENED);
+        throw tooWide(value + " is too large for the type " + type.name(), type);
     }
 
-    private static BigDecimal wholeDecimal(BigDecimal value, boolean isWidened) {
-        if (isWidened || value.scale() == 0) return value;
-        if (value.stripTrailingZeros().scale() <= 0) return value;
-        throw new BadArgumentException(value + " is not a whole number, as a BigInteger is" + WIDENED);
+    private static BadArgumentException tooWide(String why, HeapType type) {
+        return new BadArgumentException(why + (type.mayBeWider() ? WIDENED : ""));
     }
 
-    private static double real(Object json, boolean isFloat) {
+    /** A reader writes out every digit, so an exponent must not stand for more than an object could hold. */
+    private static BigDecimal wholeDecimal(BigDecimal value, HeapType type, boolean isWidened) {
+        long digits = value.signum() == 0 ? 1 : (long) value.precision() - value.scale();
+        if (digits > MAX_DIGITS) throw tooWide("a number of " + digits + " digits is too large for a BigInteger", type);
+        if (isWidened && value.scale() > 0) return value;
+        BigDecimal whole = digits > 0 ? value.setScale(0, RoundingMode.DOWN) : BigDecimal.ZERO;
+        if (whole.compareTo(value) != 0)
+            throw tooWide(ValueReader.shown(value) + " is not a whole number, as a BigInteger is", type);
+        return type.mayBeWider() && value.scale() >= -MAX_KEPT_EXPONENT ? value : whole;
+    }
+
+    /** Its digits are kept if some program may read them. */
+    private static double single(Object json, HeapType type, boolean isWidened) {
+        double value = real(json, BigDecimal::doubleValue);
+        if (!isWidened && Float.isInfinite((float) value) && !Double.isInfinite(value))
+            throw tooWide(value + " is too large for a float", type);
+        return type.mayBeWider() ? value : real(json, BigDecimal::floatValue);
+    }
+
+    private static double real(Object json, ToDoubleFunction<BigDecimal> round) {
         if (json instanceof Double special) return special;
         if (json instanceof String text && text.matches("NaN|-?Infinity|-0(\\.0*)?")) return Double.parseDouble(text);
-        double value = decimal(json).doubleValue();
+        double value = round.applyAsDouble(decimal(json, MAX_PRIMITIVE_CHARS));
         if (Double.isInfinite(value)) throw new IllegalArgumentException();
-        if (isFloat && Float.isInfinite((float) value))
-            throw new BadArgumentException(value + " is too large for a float" + WIDENED);
         return value;
     }
 }

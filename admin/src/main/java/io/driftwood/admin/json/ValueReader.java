@@ -6,26 +6,35 @@ import io.driftwood.client.typed.Component;
 import io.driftwood.client.typed.HeapType;
 import io.driftwood.client.typed.HeapTypes;
 import io.driftwood.client.typed.HeapTypes.Declared;
+import io.driftwood.client.typed.Naming;
+import io.driftwood.client.typed.PlainField;
 import io.driftwood.client.typed.PlainRecord;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Makes records, keys and plain values of {@link Json#TREES trees of JSON}. What is not of its type is a {@link BadArgumentException}, which
  * says where in the tree it is.
  *
- * @param isWidened whether programs have widened numbers, which the heap's declarations don't show
+ * @param isWidened whether programs have widened numbers of whose width the heap has no note
  * @param marksBytes whether they come as {@code {"@bytes": Base64}}. A program has both bytes and strings, and must not get one for the other
  */
 public record ValueReader(KnownTypes known, boolean isWidened, boolean marksBytes, Handles handles) {
     private static final String BYTES = "@bytes";
+
+    /** An object of the records that a writer knows of, each with an array of the components that it knows. See {@link Naming}. */
+    private static final String KNOWS = "@knows";
+
     private static final int MAX_SHOWN_CHARS = 60;
 
     /** Finds the handle that something stands for. */
@@ -40,8 +49,12 @@ public record ValueReader(KnownTypes known, boolean isWidened, boolean marksByte
     }
 
     /** As a {@link PlainRecord} takes it. */
-    public @Nullable Object value(String what, HeapType type, @Nullable Object json) {
-        return reading(what, pass -> Collections.singletonList(pass.value(type, json)))
+    public @Nullable Object value(PlainField field, @Nullable Object json) {
+        Declared record = field.record();
+        return reading(record.components().get(field.position()).name(), pass -> {
+                    Declared latest = Objects.requireNonNullElse(pass.types.numbered(record.number()), record);
+                    return Collections.singletonList(pass.value(latest.types().get(field.position()), json));
+                })
                 .getFirst();
     }
 
@@ -62,7 +75,10 @@ public record ValueReader(KnownTypes known, boolean isWidened, boolean marksByte
     /** It may fail only because some program has declared more since the types were read. */
     private <T> T reading(String what, Function<Pass, T> read) {
         try {
-            return read.apply(new Pass(known.current()));
+            Pass first = new Pass(known.current());
+            T value = read.apply(first);
+            if (!first.mayHaveRounded || known.isRecent() || known.readAgain() == first.types) return value;
+            throw new Mistake("a number may have been widened", true);
         } catch (Mistake perhaps) {
             try {
                 if (!perhaps.mayBeNews) throw perhaps;
@@ -117,6 +133,7 @@ public record ValueReader(KnownTypes known, boolean isWidened, boolean marksByte
     /** One walk through a tree, by one reading of the declarations. */
     private final class Pass {
         private final HeapTypes types;
+        private boolean mayHaveRounded;
 
         Pass(HeapTypes types) {
             this.types = types;
@@ -128,7 +145,7 @@ public record ValueReader(KnownTypes known, boolean isWidened, boolean marksByte
             List<@Nullable Object> values =
                     new ArrayList<>(Collections.nCopies(record.types().size(), PlainRecord.LEFT_OUT));
             members.forEach((name, member) -> {
-                if (name.equals(Json.TYPE)) return;
+                if (name.equals(Json.TYPE) || name.equals(KNOWS)) return;
                 int at = record.positionOf((String) name);
                 if (at < 0)
                     throw Mistake.unknown(
@@ -136,7 +153,21 @@ public record ValueReader(KnownTypes known, boolean isWidened, boolean marksByte
                             record.components().stream().map(Component::name).toList());
                 values.set(at, within(name, record.types().get(at), member));
             });
-            return new PlainRecord(types, record, values);
+            return new PlainRecord(
+                    types, record, new Naming(members.containsKey(Json.TYPE), knownIn(members.get(KNOWS))), values);
+        }
+
+        private static @Nullable Map<String, Set<String>> knownIn(@Nullable Object json) {
+            if (json == null) return null;
+            if (!(json instanceof Map<?, ?> records))
+                throw Mistake.expected("an object", json).inside(KNOWS);
+            Map<String, Set<String>> known = new HashMap<>();
+            records.forEach((name, components) -> {
+                if (!(components instanceof List<?> names))
+                    throw Mistake.expected("an array", components).inside(KNOWS);
+                known.put((String) name, names.stream().map(String::valueOf).collect(Collectors.toSet()));
+            });
+            return known;
         }
 
         private Declared only(String place) {
@@ -178,7 +209,10 @@ public record ValueReader(KnownTypes known, boolean isWidened, boolean marksByte
                         null);
             }
             return switch (type.form()) {
-                case SIMPLE -> simple(type, json, isWidened);
+                case SIMPLE -> {
+                    mayHaveRounded |= type.isRounded();
+                    yield simple(type, json, isWidened);
+                }
                 case ENUM -> constant(type, json);
                 case HANDLE -> explained(() -> handles.find(json, type.name()));
                 case RECORD, SEALED -> record(type.name(), json);
@@ -192,7 +226,12 @@ public record ValueReader(KnownTypes known, boolean isWidened, boolean marksByte
         private Object simple(HeapType type, Object json, boolean mayBeWider) {
             Object bare = marksBytes && type.name().equals("byte[]") ? bytesIn(json) : json;
             if (bare == null) throw Mistake.expected("bytes", json);
-            return explained(() -> SimpleValues.plain(type, bare, mayBeWider));
+            try {
+                return SimpleValues.plain(type, bare, mayBeWider);
+            } catch (BadArgumentException e) {
+                // A program may have widened it since.
+                throw new Mistake(String.valueOf(e.getMessage()), true);
+            }
         }
 
         private Object explained(Supplier<Object> read) {

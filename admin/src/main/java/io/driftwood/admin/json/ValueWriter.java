@@ -29,7 +29,7 @@ public record ValueWriter(
         void write(Ref handle, String target, JsonGenerator out) throws IOException;
     }
 
-    /** @param place what it was expected to be. If it is just that record, its type goes without saying */
+    /** @param place what it was expected to be. If only that record can be there, its type goes without saying */
     public void object(View object, String place, JsonGenerator out) throws IOException {
         Declared record = types.of(object);
         List<?> values = record.valuesIn(object, (list, path) -> completedFuture(read.apply(list, path)))
@@ -39,7 +39,8 @@ public record ValueWriter(
 
     private void record(Declared record, List<?> values, String place, JsonGenerator out) throws IOException {
         out.writeStartObject();
-        if (!record.name().equals(place)) out.writeStringField(Json.TYPE, record.name());
+        if (!record.name().equals(place) || types.current().recordsFor(place).size() > 1)
+            out.writeStringField(Json.TYPE, record.name());
         for (int at = 0; at < record.types().size(); at++) {
             HeapType type = record.types().get(at);
             out.writeFieldName(record.components().get(at).name());
@@ -53,6 +54,7 @@ public record ValueWriter(
             value(type.elementAt(0), stored, out);
             return;
         }
+        if (stored instanceof Double || stored instanceof BigDecimal) types.checkWidth(type, stored);
         switch (stored == null ? type.absent() : stored) {
             case null -> out.writeNull();
             case String text -> out.writeString(text);
@@ -94,7 +96,8 @@ public record ValueWriter(
                 }
                 out.writeEndObject();
             }
-            case MAP -> map(type, plain, out);
+            case MAP -> map(type, types.current().withoutRepeats(type, plain), out);
+            case SET -> array(type, types.current().withoutRepeats(type, plain), out);
             default -> array(type, plain, out);
         }
     }

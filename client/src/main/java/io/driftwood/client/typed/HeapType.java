@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,8 +14,11 @@ import org.jspecify.annotations.Nullable;
  * @param name such as {@code long}, or that of the enum, the record, or what a handle points to
  * @param arguments what it holds
  * @param parts the names of those, for a key that is a record
+ * @param isCoded whether a {@link Codec} has stored it. Tools see only its bytes
+ * @param mayBeWider whether a program may have widened this number, though the heap has no {@link TypeNotes note} of that
  */
-public record HeapType(Form form, String name, List<HeapType> arguments, List<String> parts) {
+public record HeapType(
+        Form form, String name, List<HeapType> arguments, List<String> parts, boolean isCoded, boolean mayBeWider) {
     /** The name of what may be any record. */
     public static final String ANY = Object.class.getName();
 
@@ -32,6 +36,10 @@ public record HeapType(Form form, String name, List<HeapType> arguments, List<St
         KEY_RECORD
     }
 
+    public HeapType(Form form, String name, List<HeapType> arguments, List<String> parts) {
+        this(form, name, arguments, parts, false, false);
+    }
+
     /** A type that has no arguments. */
     public static HeapType of(Form form, String name) {
         return new HeapType(form, name, List.of(), List.of());
@@ -39,19 +47,34 @@ public record HeapType(Form form, String name, List<HeapType> arguments, List<St
 
     /** @param declared such as {@code Map<String,List<enum Side>>}. What a codec has stored is only bytes */
     public static HeapType parse(String declared) {
+        return parse(declared, true);
+    }
+
+    static HeapType parse(String declared, boolean mayBeWider) {
         if (declared.equals("Ref")) return of(Form.HANDLE, ANY);
         int open = declared.indexOf('<');
         if (open < 0) {
             if (declared.startsWith("enum ")) return of(Form.ENUM, Component.nameIn(declared));
             if (declared.startsWith("record ")) return of(Form.RECORD, Component.nameIn(declared));
             if (declared.startsWith("sealed ")) return of(Form.SEALED, Component.nameIn(declared));
-            return of(Form.SIMPLE, declared.startsWith("coded ") ? "byte[]" : declared);
+            boolean isCoded = declared.startsWith("coded ");
+            return new HeapType(
+                    Form.SIMPLE,
+                    isCoded ? "byte[]" : declared,
+                    List.of(),
+                    List.of(),
+                    isCoded,
+                    mayBeWider && SimpleTypes.mayWiden(declared));
         }
         List<String> arguments = Component.argumentsOf(declared);
         String name = declared.substring(0, open);
         Form form = Form.valueOf(name.toUpperCase(Locale.ROOT));
         if (form == Form.HANDLE) return of(form, arguments.get(0));
-        return new HeapType(form, name, arguments.stream().map(HeapType::parse).toList(), List.of());
+        return new HeapType(
+                form,
+                name,
+                arguments.stream().map(each -> parse(each, mayBeWider)).toList(),
+                List.of());
     }
 
     /** Of the element at this place in a collection's plain value. */
@@ -61,6 +84,12 @@ public record HeapType(Form form, String name, List<HeapType> arguments, List<St
 
     public boolean isCollection() {
         return form == Form.LIST || form == Form.SET || form == Form.MAP;
+    }
+
+    /** In words that {@link SimpleTypes#widens} can compare. */
+    String spelled() {
+        if (form == Form.SIMPLE) return isCoded ? "coded" : name;
+        return arguments.stream().map(HeapType::spelled).collect(Collectors.joining(",", form + " " + name + "<", ">"));
     }
 
     boolean holdsRecords() {
@@ -76,7 +105,7 @@ public record HeapType(Form form, String name, List<HeapType> arguments, List<St
 
     /** What a record that is older than the component has for it. */
     public @Nullable Object empty() {
-        if (form != Form.SIMPLE) return absent();
+        if (form != Form.SIMPLE || isCoded) return absent();
         return simple().flatten(simple().inOlderValue(), 0);
     }
 
@@ -90,7 +119,20 @@ public record HeapType(Form form, String name, List<HeapType> arguments, List<St
         return requireNonNull(simple().flatten(java, 0));
     }
 
-    private ValueType simple() {
+    /** Whether it is, or holds, a number with fewer digits than its plain values can have, and that no program has widened. */
+    public boolean isRounded() {
+        if (form != Form.SIMPLE) return arguments.stream().anyMatch(HeapType::isRounded);
+        return !mayBeWider && simple().structure() instanceof Structure.Rounded;
+    }
+
+    /** What a program that has this simple type would store for the value that it reads. */
+    public Object rounded(Object plain) {
+        return simple().structure() instanceof Structure.Rounded number
+                ? number.round().apply(plain)
+                : plain;
+    }
+
+    ValueType simple() {
         return SimpleTypes.named(name);
     }
 

@@ -1,5 +1,7 @@
 package io.driftwood.client.typed;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.driftwood.client.ReadPath;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Scope;
@@ -14,6 +16,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** For tools: one reading of all that programs have declared, by which records are read and written with none of their classes. */
@@ -22,12 +26,16 @@ public final class HeapTypes {
     private final Map<String, Declared> byName = new LinkedHashMap<>();
     private final Map<String, Set<String>> alternatives = new HashMap<>();
     private final Map<String, Set<String>> recordsByPlace = new ConcurrentHashMap<>();
+    private final List<TypeRegistry.Entry> entries;
+    final PlainStructures structures = new PlainStructures(this);
 
     /**
      * A record, with every component that any program has declared.
      *
      * @param original how many of them all its objects have
      * @param hasOtherNumbers see {@link TypeLines}
+     * @param types each as wide as any program is known to have declared it
+     * @param retired the positions that some program has retired
      */
     public record Declared(
             int number,
@@ -36,7 +44,8 @@ public final class HeapTypes {
             int original,
             boolean hasOtherNumbers,
             List<Component> components,
-            List<HeapType> types) {
+            List<HeapType> types,
+            Set<Integer> retired) {
         /** -1 if it has none. */
         public int positionOf(String component) {
             for (int at = 0; at < components.size(); at++)
@@ -76,6 +85,8 @@ public final class HeapTypes {
     }
 
     private HeapTypes(List<TypeRegistry.Entry> entries) {
+        this.entries = entries;
+        TypeNotes notes = new TypeNotes(entries);
         int number = TypeRegistry.FIRST_NUMBER - 1;
         for (TypeRegistry.Entry entry : entries) {
             number++;
@@ -95,7 +106,13 @@ public final class HeapTypes {
                     entry.original(),
                     TypeLines.linesOf(entries, entry.name()).length > 1,
                     components,
-                    components.stream().map(each -> HeapType.parse(each.type())).toList());
+                    components.stream()
+                            .map(each -> notes.typeOf(entry.name(), each))
+                            .toList(),
+                    IntStream.range(0, components.size())
+                            .filter(at -> notes.isRetired(entry.name(), components.get(at)))
+                            .boxed()
+                            .collect(Collectors.toUnmodifiableSet()));
             byNumber.put(number, record);
             byName.merge(
                     record.name, record, (old, next) -> old.components.size() > next.components.size() ? old : next);
@@ -104,6 +121,40 @@ public final class HeapTypes {
 
     public static HeapTypes read(Scope scope) {
         return new HeapTypes(TypeRegistry.read(scope));
+    }
+
+    static CompletableFuture<HeapTypes> readAsync(Scope scope) {
+        return TypeRegistry.readAsync(scope).thenApply(HeapTypes::new);
+    }
+
+    /** Whether nothing was declared between the two readings. */
+    public boolean isSameAs(HeapTypes other) {
+        return entries.equals(other.entries);
+    }
+
+    /**
+     * Whether two objects are of one record, and hold equal values. A field that one lacks is an empty one, sets and maps may be in any
+     * order, and handles are equal if they name one object. It is false if either has anything that was declared after this reading.
+     *
+     * @param readOne blocks, for a list of handles that did not come with the first object. The two may be of different views
+     */
+    public boolean holdEqualValues(
+            View one, BiFunction<Ref, ReadPath, View> readOne, View other, BiFunction<Ref, ReadPath, View> readOther) {
+        Declared record = numbered(one.type());
+        Declared its = numbered(other.type());
+        if (record == null || its == null || !record.name.equals(its.name)) return false;
+        if (record.isExceededBy(one) || its.isExceededBy(other)) return false;
+        Components all = Components.of(structures.of(record.types.size() < its.types.size() ? its : record));
+        List<?> ones = record.valuesIn(one, (list, path) -> completedFuture(readOne.apply(list, path)))
+                .join();
+        List<?> others = its.valuesIn(other, (list, path) -> completedFuture(readOther.apply(list, path)))
+                .join();
+        return all.matches(ones, others, Structure.Sight.WHOLE);
+    }
+
+    /** A collection's plain value as a program reads it. An earlier release's tools could store an element or a key twice. */
+    public List<?> withoutRepeats(HeapType collection, List<?> plain) {
+        return structures.withoutRepeats(collection, plain);
     }
 
     public @Nullable Declared numbered(int type) {

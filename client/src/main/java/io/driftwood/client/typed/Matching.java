@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Queue;
+import java.util.function.BiPredicate;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,26 @@ final class Matching {
         }
         taken.or(paired);
         return paired;
+    }
+
+    /** The same for entries that have no look of their own. The test is given a stored entry, and then a written one. */
+    void pairBySearch(IntPredicate takesPart, BiPredicate<Integer, Integer> isIt) {
+        // Most are in their old order.
+        for (int entry = 0, next = 0; entry < sources.length; entry++) {
+            int written = entry;
+            if (sources[entry] == NEW && takesPart.test(entry))
+                sources[entry] = search(next, stored -> !isTaken(stored) && isIt.test(stored, written));
+            if (sources[entry] == NEW) continue;
+            taken.set(sources[entry]);
+            next = sources[entry] + 1;
+        }
+    }
+
+    /** The first stored entry that passes, once around from this one, or {@link #NEW}. */
+    int search(int first, IntPredicate isIt) {
+        for (int step = 0; step < storedCount; step++)
+            if (isIt.test((first + step) % storedCount)) return (first + step) % storedCount;
+        return NEW;
     }
 
     int sourceOf(int written) {

@@ -57,7 +57,7 @@ public record PlainField(HeapTypes types, HeapTypes.Declared record, int positio
     /** Checks a value, and gives what sets it. */
     public Runnable setting(Transaction tx, Ref object, @Nullable Object value) {
         checkMutable("be set");
-        Object plain = over(value, value != null && isMerged() ? get(tx, object) : null);
+        Object plain = over(flatten(value, false), value != null && isMerged() ? get(tx, object) : null);
         Component place = place();
         Draft trial = Draft.of(0, place.refField() + 1, place.longField() + 1, place.bytesField() + 1);
         store(plain, new RecordLayout.DraftSink(trial));
@@ -87,12 +87,18 @@ public record PlainField(HeapTypes types, HeapTypes.Declared record, int positio
         Expectations expected = tx.expectations();
         Component place = place();
         Kind kind = Kind.of(place.type());
-        if (wasAddedLater() || kind == Kind.VALUE || kind.takesList()) {
+        if (wasAddedLater()
+                || kind == Kind.VALUE
+                || kind.takesList()
+                || type().name().equals("float")) {
+            Object given = flatten(value, false);
+            // With no note of its width, a number may be stored as it was given, or as a program would have rounded it.
+            Object rounded = flatten(value, true);
             expected.ofReading(
                     object,
                     this,
                     (probe, kept) -> getAsync(probe, kept)
-                            .thenApply(found -> new PlainMerge(types).leavesUnchanged(type(), value, found.get(0))));
+                            .thenApply(found -> matches(found.get(0), given) || matches(found.get(0), rounded)));
             return;
         }
         expected.trustToBeMutable(object);
@@ -109,10 +115,44 @@ public record PlainField(HeapTypes types, HeapTypes.Declared record, int positio
             throw new BadArgumentException(this + " is of an immutable record, and cannot " + what);
     }
 
+    private boolean matches(@Nullable Object stored, @Nullable Object expected) {
+        return types.structures
+                .of(type())
+                .matches(stored == null ? type().absent() : stored, expected, Structure.Sight.KNOWN);
+    }
+
+    /**
+     * A given value in its stored form, or a {@link Partial} if that depends on the value that it replaces.
+     *
+     * @param rounds whether to take every number for as narrow as it was first declared, where the heap does not know better
+     */
+    @Nullable
+    Object flatten(@Nullable Object given, boolean rounds) {
+        return flatten(type(), given, rounds);
+    }
+
+    private @Nullable Object flatten(HeapType type, @Nullable Object given, boolean rounds) {
+        if (given == null || given instanceof Partial) return given;
+        if (type.form() == HeapType.Form.OPTIONAL) return flatten(type.elementAt(0), given, rounds);
+        if (given instanceof PlainRecord nested) return nested.nestedIn(type, rounds);
+        if (!type.isCollection()) return rounds && type.mayBeWider() ? type.rounded(given) : given;
+        List<@Nullable Object> parts = new ArrayList<>();
+        for (Object each : (List<?>) given) parts.add(flatten(type.elementAt(parts.size()), each, rounds));
+        if (Partial.isAmong(parts)) return Partial.ofCollection(parts, whole -> distinct(type, whole));
+        return rounds ? parts : distinct(type, parts);
+    }
+
+    private List<?> distinct(HeapType type, List<?> plain) {
+        List<?> distinct = types.withoutRepeats(type, plain);
+        if (distinct == plain || type.form() == HeapType.Form.SET) return distinct;
+        throw new BadArgumentException(this + " is given a Map that has one key twice");
+    }
+
+    /** @param given it has been {@link #flatten flattened} */
     @Nullable
     Object over(@Nullable Object given, @Nullable Object old) {
         try {
-            return new PlainMerge(types).over(type(), given, old);
+            return types.structures.of(type()).merge(old, given);
         } catch (WrongTypeException e) {
             throw new WrongTypeException(this + " cannot be written: " + e.getMessage());
         }

@@ -3,13 +3,12 @@ package io.driftwood.client.typed;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.driftwood.client.Draft;
-import io.driftwood.client.ReadPath;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Transaction;
 import io.driftwood.client.View;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PlainRecord implements Classless {
     /** Takes the place of a component's value. */
-    public static final Object LEFT_OUT = new Object();
+    public static final Object LEFT_OUT = Partial.LEFT_OUT;
 
     /** What each immutable draft was made from, since an index on a derived component must know whether that was given. */
     private static final WeakTable<PlainRecord> SOURCES = new WeakTable<>();
@@ -26,10 +25,13 @@ public final class PlainRecord implements Classless {
     final HeapTypes.Declared type;
     final List<?> values;
     private final HeapTypes types;
+    private final Naming naming;
     private volatile @Nullable Draft alone;
+    private volatile @Nullable Partial given;
 
     /** @param values one for each component. They are plain, but that a nested record is a {@code PlainRecord} too, and must never change */
-    public PlainRecord(HeapTypes types, HeapTypes.Declared type, List<?> values) {
+    public PlainRecord(HeapTypes types, HeapTypes.Declared type, Naming naming, List<?> values) {
+        this.naming = naming;
         this.types = types;
         this.type = type;
         this.values = values;
@@ -50,9 +52,38 @@ public final class PlainRecord implements Classless {
         return source != null && source.gives(component);
     }
 
-    /** Whether neither it nor any record within it leaves a component out. */
+    /** Whether it is the same whatever it replaces: neither it nor any record within it leaves out a component, or which record it is. */
     public boolean isWhole() {
-        return PlainMerge.isWhole(values);
+        return !Partial.isAmong(given().parts)
+                && (naming.isNamed() || types.recordsFor(type.name()).size() == 1);
+    }
+
+    /** With each component plain, as far as it can be without the value that it replaces. */
+    private Partial given() {
+        Partial made = given;
+        if (made == null) given = made = given(false);
+        return made;
+    }
+
+    private Partial given(boolean rounds) {
+        List<@Nullable Object> parts = new ArrayList<>(values.size());
+        for (Object value : values) {
+            int at = parts.size();
+            parts.add(value == LEFT_OUT ? value : new PlainField(types, type, at).flatten(value, rounds));
+        }
+        return Partial.ofRecord(types.structures.of(type), naming, parts);
+    }
+
+    /** Within another record. See {@link PlainField#flatten}. */
+    Object nestedIn(HeapType place, boolean rounds) {
+        Partial parts = rounds ? given(true) : given();
+        return isWhole() && naming.known() == null ? place.nest(type.name(), parts.parts) : parts;
+    }
+
+    /** The same components in another record, if it did not say which it is of. Otherwise it is itself. */
+    public PlainRecord asReplacing(HeapTypes.Declared old) {
+        if (naming.isNamed() || old.name().equals(type.name())) return this;
+        return new PlainRecord(types, old, Naming.NAMED, given().inPlaceOf(types.structures.of(old), List.of()).parts);
     }
 
     /** See {@link Schema#isFlat}. */
@@ -77,12 +108,28 @@ public final class PlainRecord implements Classless {
     }
 
     /** As an object that takes another's place. */
-    CompletableFuture<Draft> draftOver(View old, BiFunction<Ref, ReadPath, CompletableFuture<View>> read) {
-        if (old.type() == type.number()) return type.valuesIn(old, read).thenApply(before -> draft(old, before));
+    CompletableFuture<Draft> draftOver(View old, Transaction tx) {
+        if (old.type() == type.number())
+            return type.valuesIn(old, tx::readAsync).thenApply(before -> draft(old, before));
+        if (old.type() < TypeRegistry.FIRST_NUMBER) return completedFuture(draft());
         HeapTypes.Declared other = types.numbered(old.type());
-        if (other != null && other.name().equals(type.name()) && (!isFlat() || type.isExceededBy(old)))
+        if (other != null && !other.isExceededBy(old)) return draftOverOther(old, tx);
+        return HeapTypes.readAsync(tx.peek())
+                .thenCompose(latest -> new PlainRecord(latest, type, naming, given().parts).draftOverOther(old, tx));
+    }
+
+    private CompletableFuture<Draft> draftOverOther(View old, Transaction tx) {
+        HeapTypes.Declared other = types.numbered(old.type());
+        if (other == null || other.name().equals(type.name())) {
+            boolean replacesAll = other == null ? !given().lacksComponents() : isFlat() && !type.isExceededBy(old);
+            if (replacesAll) return completedFuture(draft());
             throw Structure.wouldLose(old + " has a declaration from before a salvage");
-        return completedFuture(draft());
+        }
+        if (!naming.isNamed()) return asReplacing(other).draftOver(old, tx);
+        return other.valuesIn(old, tx::readAsync).thenApply(before -> {
+            var unused = given().inPlaceOf(types.structures.of(other), before);
+            return draft();
+        });
     }
 
     private Draft draft(@Nullable View old, List<?> before) {
@@ -104,12 +151,13 @@ public final class PlainRecord implements Classless {
         for (int at = 0; at < values.size(); at++) {
             if (values.get(at) == LEFT_OUT) continue;
             PlainField field = new PlainField(types, type, at);
-            field.store(field.over(values.get(at), old != null && field.isMerged() ? before.get(at) : null), sink);
+            field.store(
+                    field.over(given().parts.get(at), old != null && field.isMerged() ? before.get(at) : null), sink);
         }
         if (!type.isImmutable()) return draft;
         SOURCES.sweep();
         // A copy, since what the table keeps must not lead to the draft.
-        SOURCES.put(draft, new PlainRecord(types, type, values));
+        SOURCES.put(draft, new PlainRecord(types, type, naming, values));
         return draft.immutable();
     }
 }

@@ -39,6 +39,7 @@ final class RecordShape {
     final MethodHandle constructor;
     final Origins origins = new Origins();
     final ReadRecords read;
+    final KnownRecord known;
 
     private final Class<?> type;
     private final boolean mayReadRounded;
@@ -64,12 +65,16 @@ final class RecordShape {
             return type.inOlderValue();
         }
 
-        /** Its place in a nested record's plain value, or what this program would store for what it reads if that is empty. */
-        @Nullable
-        Object plainIn(List<?> components) {
-            if (position >= components.size()) return type.flatten(inOlderValue(), 0);
-            Object plain = components.get(position);
-            return plain != null ? plain : type.flatten(type.absent(), 0);
+        KnownRecord.Member asKnown() {
+            return new KnownRecord.Member(
+                    name,
+                    type.declaration(),
+                    mayReadRounded(),
+                    position,
+                    type.structure(),
+                    type.flatten(type.absent(), 0),
+                    type.flatten(inOlderValue(), 0),
+                    false);
         }
 
         boolean mayReadRounded() {
@@ -164,6 +169,12 @@ final class RecordShape {
         constructor = MethodHandles.lookup().unreflectConstructor(canonical).asFixedArity();
         this.type = type;
         read = new ReadRecords(type);
+        known = new KnownRecord(
+                nameOf(type),
+                type.getSimpleName(),
+                declarations.size(),
+                members.stream().map(Member::asKnown).toList(),
+                retiredPositions);
         mayReadRounded = members.stream().anyMatch(Member::mayReadRounded);
         hasStructure =
                 members.stream().anyMatch(member -> member.type.structure().mayHaveMore());
@@ -202,8 +213,7 @@ final class RecordShape {
         Origin origin = origins.of(record);
         if (origin == null) return new Flattened(read, record, Arrays.asList(plain));
         origin.checkFitsNested();
-        return new Flattened(
-                read, record, new Structure.Components(type).over(origin.components(), Arrays.asList(plain), true));
+        return new Flattened(read, record, Components.of(known).over(origin.components(), Arrays.asList(plain), true));
     }
 
     /** An older program wrote fewer components, and a later one may have written more. */
@@ -217,15 +227,10 @@ final class RecordShape {
         read.add(record);
         origins.sweep();
         if (plain.size() > declarations.size()
-                || hasRetiredValues(plain)
-                || (mayHaveMoreInside(stamp) && new Structure.Components(type).hasMore(plain, Structure.Nulls.COUNT)))
+                || known.hasHiddenValues(plain)
+                || (mayHaveMoreInside(stamp) && Components.of(known).hasMore(plain, Structure.Nulls.COUNT)))
             origins.remember(record, new Origin(type, plain, null, null));
         return record;
-    }
-
-    boolean hasRetiredValues(List<?> plain) {
-        for (int at : retiredPositions) if (at < plain.size() && plain.get(at) != null) return true;
-        return false;
     }
 
     /** Spares most reads the search. It takes the {@link Origins#stamp} from before the components were read. */

@@ -134,13 +134,13 @@ final class Rewrites implements Deferred {
     }
 
     private CompletableFuture<@Nullable Draft> checkCovers(View old, RecordLayout layout, Object read) {
-        if (!layout.coversAddedFields(read, old)) throw Structure.wasReadWithLess(layout.type);
+        if (!layout.coversAddedFields(read, old)) throw Structure.wasReadWithLess(layout.type.getSimpleName());
         CompletableFuture<@Nullable Draft> checked = completedFuture(null);
         for (Slot slot : layout.mergedSlots) {
             Object written = layout.plainOf(slot, read);
             checked = checked.<@Nullable Object, @Nullable Draft>thenCombine(storedIn(old, slot), (none, stored) -> {
                 if (Structure.hasInherited(slot.merge(stored, written), written))
-                    throw Structure.wasReadWithLess(layout.type);
+                    throw Structure.wasReadWithLess(layout.type.getSimpleName());
                 return none;
             });
         }

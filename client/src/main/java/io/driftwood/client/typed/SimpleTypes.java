@@ -14,6 +14,7 @@ import java.time.LocalTime;
 import java.time.OffsetDateTime;
 import java.time.ZoneId;
 import java.time.ZonedDateTime;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -95,6 +96,22 @@ final class SimpleTypes {
         if (before.size() != after.size()) return false;
         for (int i = 0; i < before.size(); i++) if (!isWider(before.get(i), after.get(i))) return false;
         return true;
+    }
+
+    /** Whether any of a declaration's numbers has a wider type. */
+    static boolean mayWiden(String declaration) {
+        return wordsOf(declaration).stream()
+                .anyMatch(word -> WIDENINGS.stream()
+                        .anyMatch(names -> names.subList(0, names.size() - 1).contains(word)));
+    }
+
+    /** The first declaration, with each number that the other has wider. */
+    static String widest(String one, String other) {
+        List<String> words = new ArrayList<>(wordsOf(one));
+        List<String> others = wordsOf(other);
+        for (int i = 0; i < Math.min(words.size(), others.size()); i++)
+            if (isWider(words.get(i), others.get(i))) words.set(i, others.get(i));
+        return String.join("", words);
     }
 
     /** For two declarations that hold no others. */

@@ -10,11 +10,11 @@ import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,13 +76,25 @@ record Slot(
         return member.mayReadRounded() || member.type().declaration().contains("ZonedDateTime");
     }
 
-    /** Sets are equal in any order, whereas records with arrays in them are equal only as they are stored. */
-    boolean areSame(@Nullable Object one, @Nullable Object other) {
-        if (kind == Kind.NUMBER) return toLong(one) == toLong(other);
-        if (Objects.equals(one, other)) return true;
-        List<Ref> ones = new ArrayList<>();
-        List<Ref> others = new ArrayList<>();
-        return kind.takesBytes() && Arrays.equals(toBytes(one, ones), toBytes(other, others)) && ones.equals(others);
+    /**
+     * What says whether a value that is read later is this one, by {@link Structure#matches}. Both are compared as this program would store
+     * them, so that a value which is read twice matches itself, whatever its constructor makes of it.
+     */
+    Predicate<@Nullable Object> expecting(@Nullable Object value) {
+        // The caller may go on to change an array that it has given.
+        Object expected = PlainValues.copyOf(toCompare(value));
+        Structure structure =
+                kind == Kind.NUMBER ? Structure.Plain.VALUE : member.type().structure();
+        return found -> structure.matches(toCompare(found), expected, Structure.Sight.KNOWN);
+    }
+
+    private @Nullable Object toCompare(@Nullable Object value) {
+        if (kind == Kind.NUMBER) return toLong(value);
+        try {
+            return member.type().flatten(value, 0);
+        } catch (RuntimeException e) {
+            throw member.cannotStore(e);
+        }
     }
 
     void store(@Nullable Object value, Sink sink) {

@@ -6,6 +6,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
@@ -32,8 +33,8 @@ final class StoredForms {
         }
     }
 
-    /** For each record, by position. */
-    private final Map<Class<?>, Map<Integer, Conversion>> conversions = new HashMap<>();
+    /** By each record's name, and then by position. */
+    private final Map<String, Map<Integer, Conversion>> conversions = new HashMap<>();
 
     /** @param fields those of every record of a schema, in the heap's {@link Spelling} */
     StoredForms(Map<Class<?>, List<String>> fields) {
@@ -47,23 +48,21 @@ final class StoredForms {
                                 member.type().structure(),
                                 NESTED.matcher(stored).results().iterator()));
             }
-            conversions.put(type, byPosition);
+            conversions.put(RecordShape.nameOf(type), byPosition);
         });
     }
 
     /** What this program does not know of stays as it was stored. */
-    Conversion of(Class<?> record, int position) {
+    Conversion of(String record, int position) {
         return Objects.requireNonNull(conversions.get(record)).getOrDefault(position, NONE);
     }
 
     private Conversion of(Structure structure, Iterator<MatchResult> inHeap) {
-        if (structure instanceof Structure.Components record) {
-            String name = RecordShape.nameOf(record.type());
-            return ofRecord(Map.of(name, record.type()), name, unnamedIn(inHeap.next()));
-        }
-        if (structure instanceof Structure.Choice choice)
-            return ofRecord(choice.records(), null, unnamedIn(inHeap.next()));
-        if (!(structure instanceof Structure.Entries entries)) return NONE;
+        if (structure instanceof Components record)
+            return ofRecord(Set.of(record.name()), record.name(), unnamedIn(inHeap.next()));
+        if (structure instanceof Choice choice)
+            return ofRecord(choice.records().keySet(), null, unnamedIn(inHeap.next()));
+        if (!(structure instanceof Entries entries)) return NONE;
         Conversion keys = of(entries.keys(), inHeap);
         Conversion values = entries.values() == null ? keys : of(entries.values(), inHeap);
         if (keys == NONE && values == NONE) return NONE;
@@ -75,15 +74,14 @@ final class StoredForms {
         return declared.group(1).equals("record") ? declared.group(2) : null;
     }
 
-    private Conversion ofRecord(
-            Map<String, Class<?>> known, @Nullable String unnamedHere, @Nullable String unnamedInHeap) {
+    private Conversion ofRecord(Set<String> known, @Nullable String unnamedHere, @Nullable String unnamedInHeap) {
         return (plain, isToStore) -> {
             String from = isToStore ? unnamedHere : unnamedInHeap;
             String to = isToStore ? unnamedInHeap : unnamedHere;
             List<?> pair = from == null || plain instanceof OtherRecord ? (List<?>) plain : List.of(from, plain);
             String name = (String) pair.get(0);
-            Class<?> type = known.get(name);
-            Object components = type == null ? pair.get(1) : convertAll(pair.get(1), at -> of(type, at), isToStore);
+            Object components =
+                    known.contains(name) ? convertAll(pair.get(1), at -> of(name, at), isToStore) : pair.get(1);
             if (to == null) return List.of(name, components);
             if (to.equals(name)) return components;
             return new OtherRecord(List.of(name, components));

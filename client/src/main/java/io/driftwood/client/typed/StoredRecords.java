@@ -80,12 +80,7 @@ public final class StoredRecords {
 
     /** Learns what other programs have declared since. */
     public CompletableFuture<Void> readDeclarations(Scope scope) {
-        return scope.async()
-                .getRoot(TypeRegistry.ROOT)
-                .thenCompose(root -> root == null
-                        ? completedFuture(List.<TypeRegistry.Entry>of())
-                        : scope.async().read(root).thenApply(TypeRegistry::parse))
-                .thenAccept(entries -> learn(new Lines(entries)));
+        return TypeRegistry.readAsync(scope).thenAccept(entries -> learn(new Lines(entries)));
     }
 
     /** Of two readings that overlap, the earlier may end later. */

@@ -50,7 +50,7 @@ final class TypeNumbers {
             List<String> original = entries.get(toWrite).originalFields();
             RecordLayout layout =
                     isRespelled || original.size() > record.fields().size()
-                            ? own.inHeap(original, position -> forms.of(own.type, position))
+                            ? own.inHeap(original, position -> forms.of(record.name(), position))
                             : own;
             inHeap[layout.index] = layout;
             byClass[placeOf(layout.type)] = layout;

@@ -3,9 +3,11 @@ package io.driftwood.client.typed;
 import static io.driftwood.client.typed.Component.nameIn;
 import static io.driftwood.client.typed.Component.typeIn;
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.driftwood.client.Draft;
 import io.driftwood.client.Driftwood;
+import io.driftwood.client.HeapFullException;
 import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Roots;
@@ -22,8 +24,10 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The declarations that a heap knows, under one named root. They are one object that never changes, with a line of text
@@ -136,6 +140,11 @@ final class TypeRegistry {
             return new Entry(name, isImmutable, original, longer);
         }
 
+        /** See {@link TypeNotes}. Such a line is skipped too. */
+        boolean hasNotes() {
+            return isSkipped() && !fields.isEmpty();
+        }
+
         boolean isSkipped() {
             return name.isEmpty();
         }
@@ -229,6 +238,20 @@ final class TypeRegistry {
      */
     static List<Entry> declare(
             Driftwood heap, int recoveries, Collection<RecordLayout> layouts, Collection<Class<?>> enums) {
+        try {
+            return declare(heap, recoveries, layouts, enums, heap.protocol() >= TypeNotes.SINCE_PROTOCOL);
+        } catch (HeapFullException full) {
+            // A program that is to make room must be able to start.
+            return declare(heap, recoveries, layouts, enums, false);
+        }
+    }
+
+    private static List<Entry> declare(
+            Driftwood heap,
+            int recoveries,
+            Collection<RecordLayout> layouts,
+            Collection<Class<?>> enums,
+            boolean addsNotes) {
         int era = heap.typesEra();
         return change(heap, entries -> {
             List<Entry> before = List.copyOf(entries);
@@ -254,6 +277,12 @@ final class TypeRegistry {
             }
             lines.checkNewNames();
             new VersionOrder(before, own).check();
+            if (!addsNotes) return;
+            List<String> notes = new ArrayList<>();
+            for (RecordLayout layout : layouts)
+                notes.addAll(
+                        TypeNotes.of(entries, requireNonNull(own.get(layout.type)), layout.shape.retiredPositions));
+            TypeNotes.add(entries, notes);
         });
     }
 
@@ -263,11 +292,16 @@ final class TypeRegistry {
     }
 
     static void putBack(List<Entry> entries, List<Entry> remembered) {
+        List<String> notes = Stream.concat(remembered.stream(), entries.stream())
+                .filter(Entry::hasNotes)
+                .flatMap(line -> line.fields().stream())
+                .toList();
         for (int line = 0; line < remembered.size(); line++) {
             Entry own = remembered.get(line);
             if (line == entries.size()) entries.add(own);
             else if (entries.get(line).isSkipped() || own.extendsOrIs(entries.get(line))) entries.set(line, own);
         }
+        TypeNotes.add(entries, notes);
     }
 
     private static List<Entry> change(Driftwood heap, Consumer<List<Entry>> edit) {
@@ -307,6 +341,14 @@ final class TypeRegistry {
     static List<Entry> read(Scope scope) {
         Ref current = scope.getRoot(ROOT);
         return current == null ? List.of() : parse(scope.read(current));
+    }
+
+    static CompletableFuture<List<Entry>> readAsync(Scope scope) {
+        return scope.async()
+                .getRoot(ROOT)
+                .thenCompose(root -> root == null
+                        ? completedFuture(List.<Entry>of())
+                        : scope.async().read(root).thenApply(TypeRegistry::parse));
     }
 
     static List<Entry> parse(View registry) {

@@ -15,13 +15,13 @@ import io.driftwood.client.View;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link Scope} over records. See there for how long handles last, and for the ways in which a call can end. */
@@ -203,8 +203,9 @@ public final class TypedScope implements Context, AutoCloseable {
     /** A shard compares what is stored, which may be another form of the value, so a loop that reads and compares might never end. */
     private <T, V> CompletableFuture<Boolean> compareAsRead(
             Handle<T> object, Field<T, V> field, @Nullable V expected, @Nullable V value) {
+        Predicate<@Nullable Object> isExpected = field.slot.expecting(expected);
         return transactAsync(tx -> tx.readAsync(object, Fetch.alone()).thenApply(found -> {
-            boolean matches = Objects.equals(field.accessor.get(found.value()), expected);
+            boolean matches = isExpected.test(field.accessor.get(found.value()));
             if (matches) tx.set(object, field, value);
             return matches;
         }));

@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link Transaction} over records: what the body of {@link TypedScope#transact} reads and writes with. */
@@ -93,12 +94,12 @@ public final class TypedTransaction implements Context {
         Expectations expected = tx.expectations();
         if (schema.wasAddedLater(field) || !slot.isComparable() || slot.hasSeveralForms() || slot.isMerged()) {
             // The shard may have other bytes, or none, for what reads as this value.
-            Object copy = slot.copyOf(value);
+            Predicate<@Nullable Object> isExpected = slot.expecting(value);
             expectReading(
                     ref,
                     field,
                     (probe, kept) -> probe.getAsync(Handle.of(object.type(), kept), field)
-                            .<Boolean>thenApply(found -> slot.areSame(found, copy)));
+                            .<Boolean>thenApply(isExpected::test));
             return;
         }
         expected.trustToBeMutable(ref);
@@ -195,7 +196,7 @@ public final class TypedTransaction implements Context {
     }
 
     private CompletableFuture<Draft> replacing(View old, Object value) {
-        if (value instanceof PlainRecord plain) return plain.draftOver(old, tx::readAsync);
+        if (value instanceof PlainRecord plain) return plain.draftOver(old, tx);
         return rewrites()
                 .replacing(old, schema.layoutFor(value), value)
                 .thenApply(merged -> merged != null ? merged : schema.encode(value));

@@ -58,10 +58,11 @@ final class ValueTypes {
     private static <T> ValueType coded(Type type, Codec<T> codec) {
         String name = type instanceof Class<?> named ? nameOf(named) : type.getTypeName();
         return ValueType.simple(
-                "coded " + name.replaceAll("[^\\w.$/-]", "_"),
-                Object.class,
-                value -> requireNonNull(codec.encode((T) value), "its codec gave null"),
-                plain -> codec.decode((byte[]) plain));
+                        "coded " + name.replaceAll("[^\\w.$/-]", "_"),
+                        Object.class,
+                        value -> requireNonNull(codec.encode((T) value), "its codec gave null"),
+                        plain -> codec.decode((byte[]) plain))
+                .with(new Structure.Encoded(codec::decode));
     }
 
     /** @param label the component, for what is thrown */
@@ -155,20 +156,26 @@ final class ValueTypes {
                 "record " + nameOf(type),
                 null,
                 List.of(type),
-                new Structure.Components(type),
+                componentsOf(type),
                 (value, depth) -> RecordShape.of(type).flatten(value, depth),
                 plain -> RecordShape.of(type).restore((List<?>) plain));
+    }
+
+    private static Components componentsOf(Class<?> type) {
+        return new Components(nameOf(type), () -> RecordShape.of(type).known);
     }
 
     /** The record's name, and then the record. */
     private static ValueType ofSealed(Class<?> type) {
         Map<String, Class<?>> records = new HashMap<>();
         leavesOf(type).forEach(leaf -> records.put(nameOf(leaf), leaf));
+        Map<String, Components> structures = new HashMap<>();
+        records.forEach((name, leaf) -> structures.put(name, componentsOf(leaf)));
         return new ValueType(
                 "sealed " + nameOf(type),
                 null,
                 List.of(type),
-                new Structure.Choice(records),
+                new Choice(HeapType.of(HeapType.Form.SEALED, nameOf(type)), structures),
                 (value, depth) -> Arrays.asList(
                         nameOf(value.getClass()), ofRecord(value.getClass()).flatten(value, depth + 1)),
                 plain -> {
@@ -211,7 +218,7 @@ final class ValueTypes {
                 name + "<" + element.declaration() + ">",
                 collect.apply(List.of()),
                 element.leadsTo(),
-                new Structure.Entries(element.structure(), null, name.equals("List")),
+                new Entries(element.structure(), null, name.equals("List")),
                 (value, depth) -> {
                     List<@Nullable Object> plain = new ArrayList<>();
                     for (Object each : (Collection<?>) value) plain.add(element.flatten(each, depth + 1));
@@ -231,7 +238,7 @@ final class ValueTypes {
                 Collections.emptyMap(),
                 Stream.concat(keys.leadsTo().stream(), values.leadsTo().stream())
                         .toList(),
-                new Structure.Entries(keys.structure(), values.structure(), false),
+                new Entries(keys.structure(), values.structure(), false),
                 (map, depth) -> {
                     List<@Nullable Object> plain = new ArrayList<>();
                     ((Map<?, ?>) map).forEach((key, value) -> {

@@ -146,7 +146,7 @@ class DeclarationFormatTest {
                 List.of("long number"),
                 Pier.class,
                 List.of("long number")));
-        return RecordLayout.of(Stay.class).inHeap(List.of(), at -> forms.of(Stay.class, at));
+        return RecordLayout.of(Stay.class).inHeap(List.of(), at -> forms.of(RecordShape.nameOf(Stay.class), at));
     }
 
     @Test

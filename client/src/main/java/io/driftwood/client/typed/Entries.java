@@ -1,0 +1,235 @@
+package io.driftwood.client.typed;
+
+import io.driftwood.client.WrongTypeException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A map, whose keys and values take turns. A list or a set is taken for a map without values.
+ *
+ * @param values null for a list or a set
+ */
+record Entries(Structure keys, @Nullable Structure values, boolean isList) implements Structure {
+    @Override
+    public boolean mayHaveMore() {
+        return keys.mayHaveMore() || (values != null && values.mayHaveMore());
+    }
+
+    private int width() {
+        return values == null ? 1 : 2;
+    }
+
+    Structure at(int index) {
+        return values == null || index % 2 == 0 ? keys : values;
+    }
+
+    @Override
+    public boolean hasMore(@Nullable Object stored, Nulls nulls) {
+        if (!mayHaveMore() || !(stored instanceof List<?> all)) return false;
+        for (int i = 0; i < all.size(); i++) if (at(i).hasMore(all.get(i), nulls)) return true;
+        return false;
+    }
+
+    @Override
+    public Object look(Object plain, Sight sight) {
+        Collection<Object> looks = isList ? new ArrayList<>() : new HashSet<>();
+        for (List<?> entry : entriesOf(plain)) looks.add(lookOfEntry(entry, sight));
+        return looks;
+    }
+
+    private Object lookOfEntry(List<?> entry, Sight sight) {
+        List<@Nullable Object> looks = new ArrayList<>();
+        for (Object part : entry) looks.add(at(looks.size()).lookOrNull(part, sight));
+        return looks;
+    }
+
+    List<List<?>> entriesOf(Object plain) {
+        List<?> all = (List<?>) plain;
+        List<List<?>> entries = new ArrayList<>();
+        for (int i = 0; i < all.size(); i += width()) entries.add(all.subList(i, i + width()));
+        return entries;
+    }
+
+    private IntFunction<@Nullable Object> keysOf(List<List<?>> entries, Sight sight) {
+        List<@Nullable Object> looks = new ArrayList<>();
+        for (List<?> entry : entries) looks.add(keys.lookOrNull(entry.get(0), sight));
+        return looks::get;
+    }
+
+    @Override
+    public boolean matchesValue(Object stored, Object expected, Sight sight) {
+        List<List<?>> old = entriesOf(stored);
+        List<List<?>> next = entriesOf(Partial.partsOf(expected));
+        if (isList)
+            return old.size() == next.size()
+                    && IntStream.range(0, old.size()).allMatch(at -> isMatch(old.get(at), next.get(at), sight));
+        // The looks only say where to begin searching.
+        Matching likely = new Matching(old.size(), next.size());
+        likely.pair(keysOf(old, Sight.KNOWN), keysOf(next, Sight.KNOWN), entry -> true);
+        BitSet found = new BitSet();
+        for (int entry = 0; entry < next.size(); entry++) {
+            List<?> one = next.get(entry);
+            int first = likely.sourceOf(entry) == Matching.NEW ? entry : likely.sourceOf(entry);
+            int source = likely.search(first, at -> isMatch(old.get(at), one, sight));
+            if (source == Matching.NEW) return false;
+            found.set(source);
+        }
+        return IntStream.range(0, old.size())
+                .allMatch(at -> found.get(at) || next.stream().anyMatch(one -> isMatch(old.get(at), one, sight)));
+    }
+
+    private boolean isMatch(List<?> stored, List<?> expected, Sight sight) {
+        for (int part = 0; part < width(); part++)
+            if (!at(part).matches(stored.get(part), expected.get(part), sight)) return false;
+        return true;
+    }
+
+    /** A set or a map as a program reads it, which has an element once, and the last value of a key. */
+    List<?> withoutRepeats(List<?> plain) {
+        if (isList || plain.size() <= width()) return plain;
+        Map<@Nullable Object, List<?>> byKey = new LinkedHashMap<>();
+        for (List<?> entry : entriesOf(plain)) byKey.put(keys.lookOrNull(entry.get(0), Sight.WHOLE), entry);
+        if (byKey.size() * width() == plain.size()) return plain;
+        List<@Nullable Object> distinct = new ArrayList<>();
+        byKey.values().forEach(distinct::addAll);
+        return distinct;
+    }
+
+    @Override
+    public Object complete(@Nullable Object stored, Partial written) {
+        return written.finish(mergeWithMore(stored == null ? List.of() : stored, written.parts));
+    }
+
+    @Override
+    public boolean hasLeftOut(Object stored, Partial written) {
+        List<List<?>> next = entriesOf(written.parts);
+        return entriesOf(stored).stream().anyMatch(old -> next.stream().anyMatch(one -> leavesOut(old, one)));
+    }
+
+    private boolean leavesOut(List<?> stored, List<?> written) {
+        for (int part = 0; part < width(); part++) {
+            Object was = stored.get(part);
+            if (was != null && written.get(part) instanceof Partial some && at(part).hasLeftOut(was, some)) return true;
+        }
+        return false;
+    }
+
+    /** An entry that was given in part may be one that has gone, with a change, or another that it matches just as well. */
+    private void refuseLeftOut(List<List<?>> old, List<List<?>> next, Matching matching) {
+        int[] gone = IntStream.range(0, old.size())
+                .filter(at -> !matching.isTaken(at))
+                .toArray();
+        for (int entry = 0; entry < next.size(); entry++) {
+            List<?> given = next.get(entry);
+            int source = matching.sourceOf(entry);
+            if (given.stream().noneMatch(Partial.class::isInstance)) continue;
+            for (int at : gone) {
+                boolean mayBeIt = source == Matching.NEW
+                        ? leavesOut(old.get(at), given)
+                        : keys.matches(old.get(at).get(0), given.get(0), Sight.KNOWN)
+                                && !keys.matches(
+                                        old.get(at).get(0), old.get(source).get(0), Sight.WHOLE);
+                if (mayBeIt)
+                    throw new WrongTypeException("an element that was changed or replaced has components which"
+                            + " this write leaves out, and so would lose. Give all of each element's components");
+            }
+        }
+    }
+
+    @Override
+    public List<?> mergeWithMore(Object stored, Object written) {
+        List<List<?>> old = entriesOf(stored);
+        List<List<?>> next = entriesOf(written);
+        IntFunction<@Nullable Object> oldKeys = keysOf(old, Sight.KNOWN);
+        IntFunction<@Nullable Object> nextKeys = keysOf(next, Sight.KNOWN);
+        IntPredicate wasRead = entry -> Flattened.holdsRead(next.get(entry).get(0));
+        Matching matching = new Matching(old.size(), next.size());
+        // One that was read is the very entry that it equals. Failing that it comes last, as it has least need of
+        // one.
+        BitSet certain = matching.pair(keysOf(old, Sight.WHOLE), keysOf(next, Sight.WHOLE), wasRead);
+        matching.pair(oldKeys, nextKeys, wasRead.negate());
+        matching.pair(oldKeys, nextKeys, entry -> true);
+        matching.pairBySearch(
+                entry -> next.get(entry).get(0) instanceof Partial,
+                (was, entry) ->
+                        keys.matches(old.get(was).get(0), next.get(entry).get(0), Sight.KNOWN));
+        refuseLeftOut(old, next, matching);
+
+        List<@Nullable Object> merged = new ArrayList<>();
+        for (int entry = 0; entry < next.size(); entry++) {
+            int source = matching.sourceOf(entry);
+            for (int part = 0; part < width(); part++) {
+                Object was = source == Matching.NEW ? null : old.get(source).get(part);
+                merged.add(at(part).merge(was, next.get(entry).get(part)));
+            }
+        }
+        if (values instanceof Rounded numbers) refuseMovedDigits(numbers, old, matching, merged);
+        // A set or a map shows the writer only one of those that look alike, so it has not chosen among them.
+        Map<@Nullable Object, List<Integer>> lookalikes = new LinkedHashMap<>();
+        for (int entry = 0; entry < old.size(); entry++)
+            if (!isList || !certain.get(entry))
+                lookalikes
+                        .computeIfAbsent(oldKeys.apply(entry), key -> new ArrayList<>())
+                        .add(entry);
+        for (List<Integer> same : lookalikes.values()) {
+            List<List<?>> left = same.stream()
+                    .filter(entry -> !matching.isTaken(entry))
+                    .<List<?>>map(old::get)
+                    .toList();
+            if (!left.isEmpty()
+                    && !mayGo(same.stream().<List<?>>map(old::get).toList(), left.size(), matching.hasNew()))
+                left.forEach(merged::addAll);
+        }
+        return merged;
+    }
+
+    /** If a number has left one key, and another is given what the writer read of it, that may be the same number or a new one. */
+    private static void refuseMovedDigits(
+            Structure numbers, List<List<?>> old, Matching matching, List<@Nullable Object> merged) {
+        BitSet stayed = new BitSet();
+        Collection<@Nullable Object> changed = new HashSet<>();
+        for (int at = 1; at < merged.size(); at += 2) {
+            int source = matching.sourceOf(at / 2);
+            if (source != Matching.NEW && Objects.equals(old.get(source).get(1), merged.get(at))) stayed.set(source);
+            else changed.add(merged.get(at));
+        }
+        for (int entry = 0; entry < old.size(); entry++) {
+            Object number = old.get(entry).get(1);
+            if (number == null || stayed.get(entry) || !numbers.hasMore(number, Nulls.COUNT)) continue;
+            if (changed.contains(numbers.look(number, Sight.KNOWN)))
+                throw Structure.wouldLose(
+                        "a number that may have moved to another key has digits that this program does not read");
+        }
+    }
+
+    /** For so many of these lookalikes, which were not written again. False if they are to stay all the same. */
+    private boolean mayGo(List<List<?>> same, int count, boolean hasNew) {
+        if (hasNew && same.stream().anyMatch(this::hasMoreThanDigits))
+            throw Structure.wouldLose("an element that was changed or replaced has more than this program knows of");
+        if (count == same.size()) return true;
+        if (same.stream()
+                        .map(entry -> lookOfEntry(entry, Sight.WHOLE))
+                        .distinct()
+                        .count()
+                == 1) return true;
+        if (!isList && values == null && same.stream().noneMatch(entry -> hasMore(entry, Nulls.IGNORE))) return false;
+        throw Structure.wouldLose("some of its elements differ only in what this program does not know of");
+    }
+
+    /** A number that is replaced as a whole loses nothing, since the writer has given another. */
+    private boolean hasMoreThanDigits(List<?> entry) {
+        for (int part = 0; part < width(); part++)
+            if (!(at(part) instanceof Rounded) && at(part).hasMore(entry.get(part), Nulls.IGNORE)) return true;
+        return false;
+    }
+}

@@ -1,0 +1,16 @@
+package io.driftwood.client.typed;
+
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * For tools: what a {@link PlainRecord} says of its own record, and of others that it may replace.
+ *
+ * @param isNamed false if it is of whichever record it replaces
+ * @param known the records that its writer knows of, each with the components that it knows. Null if the writer has not said
+ */
+public record Naming(boolean isNamed, @Nullable Map<String, Set<String>> known) {
+    public static final Naming NAMED = new Naming(true, null);
+    public static final Naming UNNAMED = new Naming(false, null);
+}

@@ -1,0 +1,130 @@
+package io.driftwood.client.typed;
+
+import static java.util.Objects.requireNonNull;
+
+import io.driftwood.client.WrongTypeException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A value that a tool has given, and that is not plain yet, since it depends on the value that it replaces. It is a record that leaves
+ * components out or does not say which record it is, or a collection that holds such a one. A {@link Structure} completes it.
+ *
+ * <ol>
+ *   <li>A record with no name is of the record that it replaces.
+ *   <li>One that names another record inherits nothing. If it is not whole, it may be meant as a change, so it must drop no data.
+ *   <li>If its writer says what it knows, that decides instead, as a program's classes do.
+ * </ol>
+ */
+final class Partial {
+    /** Takes the place of a component's value. */
+    static final Object LEFT_OUT = new Object();
+
+    /** Each is plain, or partial, or left out. */
+    final List<?> parts;
+
+    private final @Nullable KnownRecord record;
+    private final Naming naming;
+    private final UnaryOperator<List<?>> finish;
+
+    private Partial(List<?> parts, @Nullable KnownRecord record, Naming naming, UnaryOperator<List<?>> finish) {
+        this.parts = parts;
+        this.record = record;
+        this.naming = naming;
+        this.finish = finish;
+    }
+
+    static Partial ofRecord(KnownRecord record, Naming naming, List<?> parts) {
+        return new Partial(parts, record, naming, UnaryOperator.identity());
+    }
+
+    /** @param finish brings it to its stored form, once its elements are complete */
+    static Partial ofCollection(List<?> parts, UnaryOperator<List<?>> finish) {
+        return new Partial(parts, null, Naming.NAMED, finish);
+    }
+
+    static boolean isAmong(List<?> parts) {
+        for (Object part : parts) if (part == LEFT_OUT || part instanceof Partial) return true;
+        return false;
+    }
+
+    static List<?> partsOf(Object list) {
+        return list instanceof Partial partial ? partial.parts : (List<?>) list;
+    }
+
+    KnownRecord record() {
+        return requireNonNull(record);
+    }
+
+    boolean isNamed() {
+        return naming.isNamed();
+    }
+
+    List<?> finish(List<?> completed) {
+        return finish.apply(completed);
+    }
+
+    /** Whether it, or any record within it, leaves out a component that is not retired. */
+    boolean lacksComponents() {
+        for (int at = 0; at < parts.size(); at++) {
+            if (parts.get(at) instanceof Partial inner && inner.lacksComponents()) return true;
+            if (parts.get(at) == LEFT_OUT && !record().members().get(at).isRetired()) return true;
+        }
+        return false;
+    }
+
+    /** Null unless it is of that record, or has no name and gives only components which that has too. */
+    @Nullable
+    Partial as(KnownRecord other) {
+        if (other.name().equals(record().name())) return this;
+        if (isNamed()) return null;
+        List<@Nullable Object> moved = new ArrayList<>(Collections.nCopies(other.size(), LEFT_OUT));
+        for (KnownRecord.Member own : record().members()) {
+            if (parts.get(own.position()) == LEFT_OUT) continue;
+            KnownRecord.Member its = other.member(own.name());
+            if (its == null || !own.fitsIn(its)) return null;
+            moved.set(its.position(), parts.get(own.position()));
+        }
+        return ofRecord(other, Naming.NAMED, moved);
+    }
+
+    /** What is to take the place of a value of another record: this as one of that record, or else this itself. */
+    Partial inPlaceOf(KnownRecord other, List<?> stored) {
+        Partial same = as(other);
+        if (same != null) return same;
+        if (!isNamed())
+            throw new WrongTypeException("it holds a " + other.name() + ", and this value, which does not say"
+                    + " which record it is, has components of a " + record().name() + ". Give its \"@type\"");
+        if (!wouldDrop(other, stored)) return this;
+        if (naming.known() != null)
+            throw Structure.wouldLose("it holds a " + other.name() + " with more than this program knows of");
+        throw new WrongTypeException("it holds a " + other.name() + ", whose components a " + record().name()
+                + " can't keep, so this write would lose them. To change the record, give all of the new one's"
+                + " components");
+    }
+
+    /** Whether a value of another record has data that the writer may not have meant to replace. */
+    boolean wouldDrop(KnownRecord other, List<?> stored) {
+        Map<String, Set<String>> known = naming.known();
+        if (known != null && !known.containsKey(other.name())) return true;
+        if (known == null && !lacksComponents()) return false;
+        for (KnownRecord.Member member : other.members()) {
+            boolean isMeant = known != null
+                    ? requireNonNull(known.get(other.name())).contains(member.name())
+                    : givesAllOf(member.name());
+            if (!isMeant && member.hasDataIn(stored)) return true;
+        }
+        return false;
+    }
+
+    private boolean givesAllOf(String component) {
+        KnownRecord.Member own = record().member(component);
+        Object given = own == null ? LEFT_OUT : parts.get(own.position());
+        return given != LEFT_OUT && !(given instanceof Partial inner && inner.lacksComponents());
+    }
+}
