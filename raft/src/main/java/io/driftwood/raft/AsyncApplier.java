@@ -62,6 +62,7 @@ final class AsyncApplier {
     private int count;
     private int taken;
     private long sliceEndsNs;
+    private long tookNs;
     private State state = State.IDLE;
 
     /** Set as a slice ends, which the loop may hear of much later, or never if the node is stopping. */
@@ -121,10 +122,16 @@ final class AsyncApplier {
         check(state == State.IDLE, "a state machine is on one thread at a time");
         state = State.APPLYING;
         taken = 0;
+        tookNs = 0;
         this.taker = taker;
         this.afterwards = afterwards;
         this.applied = applied;
         offloadSlice();
+    }
+
+    /** How long the machine took over the latest pieces, not counting its waits for the thread. */
+    long tookNs() {
+        return tookNs;
     }
 
     private void offloadSlice() {
@@ -154,8 +161,10 @@ final class AsyncApplier {
 
     private boolean giveStep() {
         if (isAbandoned) return false;
-        long deadlineNs = loop.nanoTime() + STEP_NS;
+        long startNs = loop.nanoTime();
+        long deadlineNs = startNs + STEP_NS;
         while (taken < count && taker.take(packer.unpack(pieces.get(taken)), deadlineNs)) taken++;
+        tookNs += loop.nanoTime() - startNs;
         if (taken == count) afterwards.run();
         else if (loop.nanoTime() - sliceEndsNs < 0) return true;
         isSliceOver = true;

@@ -73,8 +73,8 @@ final class DurableReplies {
             } else if (!isCoveredByNext(reply, durable)) {
                 appendOk.set(
                         reply.matchIndex,
-                        member.applier().isReady(),
-                        member.isWillingToLead(),
+                        member.applier().isFitToVote(),
+                        member.isWillingToLead() && member.applier().isReady(),
                         member.stateLimitBytes());
                 member.sender().send(reply.to, reply.term, appendOk);
             }

@@ -163,6 +163,8 @@ final class ElectionTimer {
     boolean isDue() {
         TurnClock clock = context.clock();
         if (leader != null && clock.reached(context.nowNs() - clock.silenceNs(heardNs) + electionNs)) giveUp();
-        return leader == null && clock.reached(Math.max(campaignAtNs, awaitsVotesUntilNs));
+        if (leader != null || !clock.reached(Math.max(campaignAtNs, awaitsVotesUntilNs))) return false;
+        // R14. One that could not serve yet lets the others try first, unless their logs are too short.
+        return goesFirst || member.applier().isReady() || clock.reached(campaignAtNs + electionNs);
     }
 }

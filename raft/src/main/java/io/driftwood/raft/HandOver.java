@@ -13,6 +13,7 @@ final class HandOver {
     private final RaftLog log;
     private final Predicate<Progress> isSound;
     private final Runnable appendNoOp;
+    private final long electedNs;
     private long unsteadyNs;
     private long transferredNs;
 
@@ -28,7 +29,8 @@ final class HandOver {
         this.appendNoOp = appendNoOp;
         context = member.context();
         log = member.log();
-        unsteadyNs = context.nowNs();
+        electedNs = context.nowNs();
+        unsteadyNs = electedNs;
     }
 
     void tick(List<Progress> followers, List<Integer> placed) {
@@ -42,8 +44,8 @@ final class HandOver {
 
     /** Whom to begin a transfer to now, if anyone. */
     @Nullable
-    Progress due(List<Progress> followers, List<Integer> placed) {
-        Progress transferee = transferee(followers, placed);
+    Progress due(List<Progress> followers, List<Integer> placed, boolean isServing) {
+        Progress transferee = transferee(followers, placed, isServing);
         // Writes wait during a transfer, so one that fails is not tried again at once.
         if (transferee == null
                 || hasLostMajorityToFarewells(followers)
@@ -64,14 +66,21 @@ final class HandOver {
                         < log.configuration().majority();
     }
 
+    /** R14. It may have been the only one that could be elected. Its followers have its log by now. */
+    private boolean isSlowToBegin() {
+        return context.nowNs() - electedNs >= context.settings().electionNs() / 2
+                && !member.applier().isReady();
+    }
+
     /** Whom to transfer the leadership to, if anyone. A leader never removes itself: its transferee does that. */
-    private @Nullable Progress transferee(List<Progress> followers, List<Integer> placed) {
-        if (!member.isWillingToLead() || !placed.contains(context.node())) {
+    private @Nullable Progress transferee(List<Progress> followers, List<Integer> placed, boolean isServing) {
+        boolean isUnfit = !member.isWillingToLead() || (!isServing && isSlowToBegin());
+        if (isUnfit || !placed.contains(context.node())) {
             for (int node : placed) {
                 Progress progress = Progress.on(followers, node);
                 if (progress != null && canLead(progress)) return progress;
             }
-            if (member.isWillingToLead()) return null;
+            if (!isUnfit) return null;
             return followers.stream().filter(this::canLead).findFirst().orElse(null);
         }
 

@@ -201,7 +201,7 @@ final class Progress {
         return isAnswering() && isReady && matchIndex >= index;
     }
 
-    /** Whether it would take over: it is not stopping, and its disk works. */
+    /** Whether it would take over: it could serve now, it is not stopping, and its disk works. */
     boolean isWilling() {
         return isWilling;
     }
@@ -243,7 +243,7 @@ final class Progress {
         boolean hasNews = toldCommitIndex < log.commitIndex() && matchIndex == log.lastIndex();
         if (hasNews || context.nowNs() - sentNs >= settings.heartbeatNs() / 2) {
             // An idle follower answers only now and then. One that has missed something rejects this, and is resent it.
-            beginAppend(matchIndex < sentIndex() || !isReady || silenceNs() > settings.electionNs() / 2);
+            beginAppend(matchIndex < sentIndex() || !isReady || !isWilling || silenceNs() > settings.electionNs() / 2);
             finishAppend();
         }
         // Its acknowledgements wait for its disk, and this does not. So slow disks don't look like a lost majority.

@@ -78,9 +78,12 @@ class HandOverTest {
         cluster.history.sliceBytes = 16;
         behind.turnNs = MILLISECONDS.toNanos(10);
         cluster.run(1000);
+        // Nobody would hand it the lead, so it is left with the longest log.
+        cluster.isolate(3);
+        cluster.run(100);
         cluster.writing = false;
-        cluster.run(1000);
-        cluster.node(1).deliver(Replication::transferLeaderships);
+        cluster.node(1).kill();
+        cluster.cuts.clear();
         cluster.await("node 2's election", () -> status(behind).role() == MemberStatus.Role.LEADER);
         assertFalse(behind.isLeading());
 

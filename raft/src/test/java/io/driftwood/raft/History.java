@@ -7,6 +7,7 @@ import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The one sequence of entries that every member must apply, and state machines that check themselves against it. */
@@ -52,6 +53,7 @@ final class History {
 
     final class Machine implements StateMachine {
         private final Group group;
+        private final LongPredicate hasTimeUntil;
         private long digest;
         private int restored;
         private boolean leading;
@@ -59,7 +61,8 @@ final class History {
         private boolean isInCheckpoint;
         long count;
 
-        Machine(Group group) {
+        Machine(Group group, LongPredicate hasTimeUntil) {
+            this.hasTimeUntil = hasTimeUntil;
             this.group = group;
             openMachines++;
         }
@@ -74,6 +77,7 @@ final class History {
 
         @Override
         public boolean applyUntil(Reader entry, long deadlineNs) {
+            if (!hasTimeUntil.test(deadlineNs)) return false;
             if (entry.remaining() - begunBytes <= sliceBytes) return StateMachine.super.applyUntil(entry, deadlineNs);
             entry.skip(begunBytes);
             for (int i = 0; i < sliceBytes; i++, begunBytes++) digest = 31 * digest + entry.u8();

@@ -35,7 +35,7 @@ class RestoreLimitTest {
         cluster.settle();
     }
 
-    /** It becomes a voter while it is still applying, and at that moment it fits. */
+    /** It has its whole log while it is still applying, and at that moment it fits. */
     @Test
     void aMemberThatOutgrowsTheLimitWithItsLastEntryIsUnloaded() {
         Cluster growing = new Cluster(1, 3, 3, ReplicationSettings.DEFAULT);
@@ -48,7 +48,7 @@ class RestoreLimitTest {
         growing.history.sliceBytes = 1;
 
         small.restartWithin(wholeBytes - 1, 1_000_000);
-        growing.await("voter", () -> requireNonNull(small.status()).caughtUp());
+        growing.await("learner", () -> requireNonNull(small.status()).role() == MemberStatus.Role.LEARNER);
         assertTrue(requireNonNull(small.machine()).sizeBytes() < wholeBytes);
         growing.await("unloading", () -> small.machine() == null);
     }

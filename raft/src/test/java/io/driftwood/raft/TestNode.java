@@ -21,6 +21,10 @@ final class TestNode {
     long diskDelayNs;
     long turnNs = 10_000;
 
+    /** How long its state machine takes over each entry. */
+    long applyNs;
+
+    private long busyUntilNs;
     private final Cluster cluster;
     private MemoryDisk disk;
     private @Nullable Boot process;
@@ -67,7 +71,7 @@ final class TestNode {
                     loop,
                     to -> links[to],
                     storage,
-                    group -> cluster.history.new Machine(group),
+                    group -> cluster.history.new Machine(group, TestNode.this::spendOnEntry),
                     cluster.settings);
             replication.locate(cluster.sites);
         }
@@ -81,7 +85,7 @@ final class TestNode {
             task.run();
             if (turnDue) return;
             turnDue = true;
-            cluster.after(turnNs, this::endTurn);
+            cluster.after(Math.max(turnNs, busyUntilNs - cluster.nowNs), this::endTurn);
         }
 
         private void endTurn() {
@@ -102,13 +106,20 @@ final class TestNode {
         process = new Boot();
     }
 
+    private boolean spendOnEntry(long deadlineNs) {
+        if (applyNs == 0) return true;
+        if (busyUntilNs > deadlineNs) return false;
+        busyUntilNs = Math.max(cluster.nowNs, busyUntilNs) + applyNs;
+        return true;
+    }
+
     private Loop loop(@Nullable Boot owner, boolean forDisk) {
         return new Loop() {
             private long lastDueNs;
 
             @Override
             public long nanoTime() {
-                return cluster.nowNs;
+                return Math.max(cluster.nowNs, busyUntilNs);
             }
 
             @Override

@@ -36,12 +36,12 @@ public final class AppendOkMessage implements RaftMessageBody {
         return matchIndex;
     }
 
-    /** Whether its state machine could lead without a noticeable wait. */
+    /** Whether its state machine is far enough along for it to count as caught up (R14). */
     public boolean isReady() {
         return isReady;
     }
 
-    /** Whether it would take over: it is not stopping, and its disk works. */
+    /** Whether it would take over: it could serve now, it is not stopping, and its disk works. */
     public boolean isWilling() {
         return isWilling;
     }
