@@ -55,7 +55,7 @@ record RaftContext(
     }
 
     LogCursor newCursor(RaftLog log) {
-        return new LogCursor(log, cache, 4L * settings.appendBytes());
+        return new LogCursor(log, cache, 8L * settings.appendBytes());
     }
 
     Identity newIdentity() {

@@ -271,6 +271,20 @@ public final class Storage {
         return foundEnd;
     }
 
+    /** About how much of the log lies between two positions. */
+    public long bytesBetween(long from, long to) {
+        long segments = Segment.sequenceOf(to) - Segment.sequenceOf(from);
+        return segments * settings.segmentBytes() + Segment.offsetOf(to) - Segment.offsetOf(from);
+    }
+
+    /** Groups that ask for entries no further apart than from here to the position that is returned share their reads. */
+    public long sharedReadEnd(long from) {
+        long bytes = (long) LogReader.KEPT_PAGES * settings.pageBytes() / 2;
+        long offset = Math.min(Segment.offsetOf(from), settings.segmentBytes()) + bytes;
+        long sequence = Segment.sequenceOf(from) + offset / settings.segmentBytes();
+        return (sequence << 32) | (offset % settings.segmentBytes());
+    }
+
     /** Has the listener told each new {@link #durable} position, before anybody can have acted on it. */
     public void afterEachBatch(LongConsumer listener) {
         log.afterEachBatch = listener;

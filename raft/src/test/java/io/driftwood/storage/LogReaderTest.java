@@ -12,7 +12,8 @@ class LogReaderTest {
     void aGroupThatNeverStopsReadingKeepsNoOtherWaitingForEver() {
         RecoveredEntry oldest = rig.append(1, 1).getFirst();
         rig.append(3, 20);
-        new EndlessReader(rig.append(2, 20)).next();
+        // More than the reader keeps, so that this group never stops needing the disk.
+        new EndlessReader(rig.append(2, 2000)).next();
         assertInstanceOf(
                 byte[].class,
                 rig.readAll(1, List.of(oldest)).stream().findFirst().orElse("no answer"));

@@ -26,6 +26,7 @@ public final class LogCursor {
     private final ArrayDeque<Fetch> spare = new ArrayDeque<>();
 
     private int badReadings;
+    private long horizon = Long.MAX_VALUE;
 
     private static final class Fetch implements EntryCallback {
         long index;
@@ -70,6 +71,11 @@ public final class LogCursor {
         this.aheadBytes = aheadBytes;
     }
 
+    /** It asks the disk for nothing beyond this position of the node's log. */
+    public void setHorizon(long position) {
+        horizon = position;
+    }
+
     /** The entry's bytes, or null if they are on their way; their arrival makes a turn. It reads ahead to the limit. */
     @Nullable
     public Packed get(long index, long limit) {
@@ -84,6 +90,7 @@ public final class LogCursor {
 
         if (!fetches.isEmpty() && fetches.getFirst().index != index) abandonFetches();
         fetchAhead(index, limit);
+        if (fetches.isEmpty()) return null;
         Fetch first = fetches.getFirst();
         if (first.damage != null || first.trimmed) {
             if (first.damage != null && ++badReadings >= TRIES) log.damaged(index, first.damage);
@@ -111,6 +118,7 @@ public final class LogCursor {
         long next = fetches.isEmpty() ? index : fetches.getLast().index + 1;
         if (next - index > AHEAD_ENTRIES / 2 || log.bytes(index - 1, next - 1) > aheadBytes / 2) return;
         for (; next <= limit && next - index < AHEAD_ENTRIES && log.bytes(index - 1, next - 1) < aheadBytes; next++) {
+            if (log.storedPosition(next) > horizon) return;
             Fetch fetch = spare.isEmpty() ? new Fetch() : spare.pop();
             fetch.index = next;
             fetch.hasArrived = false;

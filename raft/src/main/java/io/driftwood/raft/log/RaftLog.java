@@ -344,6 +344,11 @@ public final class RaftLog {
         return recentStoredBytes[(int) (index % RECENT_ENTRIES)];
     }
 
+    /** Where an entry is in the node's log. */
+    public long storedPosition(long index) {
+        return entries.handle(index);
+    }
+
     public void read(long index, EntryCallback callback) {
         stored.read(entries.handle(index), (int) bytes(index - 1, index), callback);
     }
