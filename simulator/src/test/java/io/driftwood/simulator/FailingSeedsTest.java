@@ -9,7 +9,7 @@ import java.util.EnumSet;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
-/** Open bugs that only a seed shows. A change of schedule can make one pass with no fix: find it another seed then. */
+/** Bugs that a seed showed. A change of schedule can make an open one pass with no fix: find it another seed then. */
 @Slow
 class FailingSeedsTest {
     @Test
@@ -19,7 +19,6 @@ class FailingSeedsTest {
     }
 
     @Test
-    @KnownBug("slow-replay")
     void aNodeWithASlowDiskCatchesUpUnderLoad() throws InterruptedException {
         assertPasses(21101114);
     }
