@@ -34,7 +34,7 @@ and one pass over three numbers, and allocates nothing. In a tight loop on a bus
 The prototype compared strings for every pair of members at every level. In a settled group the limit is always the commit index, so no message leaves later.
 
 Calls wait while only one domain answers. That is new for a shard that is spreading from zones a, a and b when b dies: it waits until the replica in c has its copy. A directory in that state waits for a member that is already placed, since it can log no new placement.
-`Suspensions.crowdingADomain` stays, because to lose a domain that has most of the voters still takes a salvage, though one that loses nothing confirmed.
+A leaving voter that crowds a domain is [still dropped](bugs/third-zone-drops-voter.md), because to lose a domain that has most of the voters still takes a salvage, though one that loses nothing confirmed.
 
 ## Tests
 

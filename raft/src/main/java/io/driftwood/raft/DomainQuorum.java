@@ -4,7 +4,6 @@ import io.driftwood.raft.config.GroupPlacement;
 import io.driftwood.raft.log.RaftLog;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntFunction;
@@ -123,7 +122,7 @@ final class DomainQuorum {
         for (int level = 0; level < first.size(); level++) {
             List<@Nullable String> placed = names(placement.nodes(), level);
             if (placed.contains(null)) return;
-            if (placed.stream().anyMatch(name -> 2 * Collections.frequency(placed, name) > placed.size())) continue;
+            if (!GroupPlacement.isSpread(placed)) continue;
             Domains next = Domains.of(names(members, level));
             if (found.stream().noneMatch(other -> Arrays.equals(other.numbers, next.numbers))) found.add(next);
         }

@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -24,7 +25,9 @@ final class Reconfigurer {
     private final RaftContext context;
     private final RaftLog log;
 
-    /** Who has answered on placed nodes that have no member. */
+    private final Crowding crowding;
+
+    /** Who has answered on wanted nodes that have no member. */
     private final TreeMap<Integer, Identity> newcomers = new TreeMap<>();
 
     /** The commit index of one to two ticks ago. A follower that has as much is keeping up. */
@@ -35,13 +38,14 @@ final class Reconfigurer {
     /** When this leader last changed the configuration, or was elected. */
     private long changedNs;
 
-    /** The voters' nodes when one that was on its way out last restarted. */
+    /** The voters' nodes when one last restarted on its way out, or was dropped for its silence. */
     private Set<Integer> votersToRestore = Set.of();
 
     Reconfigurer(MemberContext member) {
         this.member = member;
         context = member.context();
         log = member.log();
+        crowding = new Crowding(member);
         changedNs = context.nowNs();
         recentIndex = log.commitIndex();
         tickIndex = recentIndex;
@@ -66,8 +70,26 @@ final class Reconfigurer {
                 .toList();
     }
 
-    void met(Identity here) {
-        if (placed().contains(here.node())) newcomers.put(here.node(), here);
+    void met(Identity here, boolean hasCopy) {
+        if (placed().contains(here.node()) || (hasCopy && isToBeTakenBack(here.node())))
+            newcomers.put(here.node(), here);
+    }
+
+    /** Whether a former voter is wanted until its replacement votes. */
+    private boolean isToBeTakenBack(int node) {
+        GroupPlacement placement = usablePlacement();
+        return placement != null
+                && !placement.nodes().contains(node)
+                && !placement.suspended().contains(node)
+                && log.configuration().on(node) == null
+                && restoresVoters(node);
+    }
+
+    /** Only the very voters that it has left, since any others might give one host a majority. */
+    private boolean restoresVoters(int node) {
+        Set<Integer> voters =
+                new HashSet<>(Configuration.nodes(log.configuration().voters()));
+        return voters.add(node) && voters.equals(votersToRestore);
     }
 
     void tick(Leader leader) {
@@ -78,6 +100,9 @@ final class Reconfigurer {
             if (node != context.node() && progressOn(leader, node) == null)
                 member.sender().sendToNode(node, new IncarnationQueryMessage());
         }
+        if (votersToRestore.size() != log.configuration().voters().size() + 1) return;
+        for (int node : votersToRestore)
+            if (isToBeTakenBack(node)) member.sender().sendToNode(node, new IncarnationQueryMessage());
     }
 
     private static @Nullable Progress progressOn(Leader leader, int node) {
@@ -120,6 +145,7 @@ final class Reconfigurer {
 
     private @Nullable Configuration nextConfiguration(Leader leader, List<Integer> placed) {
         Configuration configuration = log.configuration();
+        Progress crowder = droppable(leader, crowding.review());
         for (Progress progress : leader.followers()) {
             int node = progress.to().node();
             if (!progress.isVoter() && !placed.contains(node) && !isReturning(progress))
@@ -132,21 +158,42 @@ final class Reconfigurer {
                 return afterRestart(successor, placed);
         }
         Progress suspended = nextSuspended(leader);
-        if (suspended != null) return configuration.without(suspended.to().node());
+        if (suspended != null) return drop(leader, suspended);
         Progress outwaited = nextOutwaited(leader);
-        if (outwaited != null) return configuration.without(outwaited.to().node());
+        if (outwaited != null) return drop(leader, outwaited);
         Progress surplus = surplus(leader, placed);
-        if (surplus != null) return configuration.without(surplus.to().node());
+        if (surplus != null) return drop(leader, surplus);
+        if (crowder != null) return drop(leader, crowder);
         for (Progress progress : leader.followers()) {
             if (!progress.isVoter() && progress.isCaughtUp(Math.max(recentIndex, log.configurationIndex())))
                 return configuration.withVoter(progress.to());
         }
         while (!newcomers.isEmpty()) {
             Identity newcomer = newcomers.pollFirstEntry().getValue();
-            if (placed.contains(newcomer.node()) && configuration.on(newcomer.node()) == null)
+            int node = newcomer.node();
+            if ((placed.contains(node) && configuration.on(node) == null) || isToBeTakenBack(node))
                 return configuration.withLearner(newcomer);
         }
         return null;
+    }
+
+    /** Takes out that voter, or first one that would be left to crowd a domain. One that is silent is taken back if it answers in time. */
+    private Configuration drop(Leader leader, Progress voter) {
+        Configuration configuration = log.configuration();
+        Configuration next = configuration.without(voter.to().node());
+        Progress crowder = droppable(leader, crowding.in(next));
+        if (crowder != null) return configuration.without(crowder.to().node());
+        List<Integer> voters = Configuration.nodes(configuration.voters());
+        GroupPlacement placement = usablePlacement();
+        boolean isShort =
+                placement != null && voters.size() <= placement.nodes().size();
+        votersToRestore = isShort && !voter.isAnswering() ? Set.copyOf(voters) : Set.of();
+        return next;
+    }
+
+    private @Nullable Progress droppable(Leader leader, OptionalInt node) {
+        Progress voter = node.isEmpty() ? null : progressOn(leader, node.getAsInt());
+        return voter != null && canDoWithout(leader, voter) ? voter : null;
     }
 
     /** A voter that is on its way out is taken back too, while its replacement does not vote. */
@@ -162,14 +209,10 @@ final class Reconfigurer {
         return configuration.withLearner(successor);
     }
 
-    /** Only to the very voters that it has left, since any others might give one host a majority. */
     private boolean isReturning(Progress learner) {
-        Set<Integer> voters =
-                new HashSet<>(Configuration.nodes(log.configuration().voters()));
-        voters.add(learner.to().node());
         boolean hasFallenSilent = Math.min(learner.silenceNs(), context.nowNs() - changedNs)
                 >= 2 * context.settings().electionNs();
-        return voters.equals(votersToRestore) && !hasFallenSilent;
+        return restoresVoters(learner.to().node()) && !hasFallenSilent;
     }
 
     /** A change that can't be committed would only leave the recovery that must follow with fewer voters to count on (R10). */

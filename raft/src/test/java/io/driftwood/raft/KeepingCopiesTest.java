@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.driftwood.raft.config.GroupPlacement;
 import io.driftwood.storage.MemoryDisk;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -139,6 +140,8 @@ class KeepingCopiesTest {
         cluster.await("demotion", () -> status(1).voters().equals(List.of(1, 2)));
         cluster.node(3).pause(true);
         cluster.await("removal", () -> status(1).members().equals(List.of(1, 2)));
+        // Or it would be taken back until its successor votes.
+        cluster.place(new GroupPlacement(List.of(1, 2, 4), 0, 0, List.of(), List.of(3), List.of()));
         cluster.node(3).pause(false);
         cluster.run(5000);
         assertEquals(List.of(1, 2), status(1).members());

@@ -143,7 +143,7 @@ class TwoDomainsTest {
         cluster.isolate(1);
         cluster.isolate(5);
         cluster.run(100);
-        cluster.place(new GroupPlacement(List.of(4, 1, 5), 0, 0, List.of(), List.of(2), List.of()));
+        cluster.place(new GroupPlacement(List.of(4, 1, 5, 3), 0, 0, List.of(), List.of(2), List.of()));
         cluster.run(5000);
         assertEquals(Set.of(1, 3, 4), Set.copyOf(status(4).voters()));
         assertTrue(cluster.node(1).member().log().lastIndex() < status(4).appliedIndex());

@@ -1,17 +1,13 @@
 package io.driftwood.directory.placement;
 
-import static io.driftwood.directory.placement.PlacementModel.LEVELS;
-
 import io.driftwood.directory.NodeObservations;
 import io.driftwood.directory.NodeObservations.Liveness;
-import io.driftwood.directory.placement.PlacementModel.FailureDomain;
 import io.driftwood.directory.placement.PlacementModel.GroupModel;
 import io.driftwood.directory.placement.PlacementModel.NodeModel;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
@@ -24,7 +20,6 @@ import java.util.stream.IntStream;
  *       be worse than never: a member that was only paused could not then stand in for one that dies or stops.
  *   <li>If one zone would have a majority of the rest, members there are suspended too, until it does not.
  *   <li>They are dropped one at a time, from whichever zone has the most, so that no zone has a majority on the way.
- *   <li>A voter that is on its way out goes first of all, if it would share a zone, a rack or a host with one of only two others.
  *   <li>A suspension ends when the node is heard again. It has kept its copy, and rejoins as a learner.
  *   <li>It is lifted, until the member votes again, for a node whose disk is full of a state that has shrunk since. Only a smaller copy
  *       can give it room, and only a learner is sent one.
@@ -66,31 +61,7 @@ final class Suspensions {
         }
         if (Collections.disjoint(staying, group.members)) return new int[0];
         if (staying.size() < all.size() && all.size() > MIN_VOTERS * 2) evenZones(staying);
-        return IntStream.concat(crowdingADomain(staying), IntStream.of(inOrderOfDropping(staying)))
-                .toArray();
-    }
-
-    /**
-     * The leader would keep it until every new member votes. Its site could commit alone meanwhile, which confirms nothing (R13), but
-     * to lose that site would then take a salvage.
-     */
-    private IntStream crowdingADomain(List<NodeModel> staying) {
-        if (all.size() == group.members.size()) return IntStream.empty();
-        List<NodeModel> voters = staying.stream().filter(group::votes).toList();
-        List<NodeModel> placed = voters.stream()
-                .filter(node -> group.members.contains(node) && !seen.isAbsent(node.id()))
-                .toList();
-        if (voters.size() != MIN_VOTERS + 1 || placed.size() != MIN_VOTERS) return IntStream.empty();
-        return voters.stream()
-                .filter(node -> !group.members.contains(node))
-                .filter(node -> LEVELS.stream().anyMatch(level -> crowds(node, placed, level)))
-                .mapToInt(NodeModel::id);
-    }
-
-    /** Nothing is gained where the placement itself has to share. */
-    private boolean crowds(NodeModel leaving, List<NodeModel> placed, Function<NodeModel, FailureDomain> level) {
-        return group.members.stream().map(level).distinct().count() == group.members.size()
-                && placed.stream().map(level).anyMatch(level.apply(leaving)::equals);
+        return inOrderOfDropping(staying);
     }
 
     private boolean wasSuspended(NodeModel node) {

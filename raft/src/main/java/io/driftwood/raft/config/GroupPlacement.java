@@ -3,6 +3,7 @@ package io.driftwood.raft.config;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +51,11 @@ public record GroupPlacement(
      */
     public boolean isForming() {
         return founders.size() == 1;
+    }
+
+    /** Whether no domain has a majority, given the domain of each member. */
+    public static boolean isSpread(List<?> domains) {
+        return domains.stream().allMatch(domain -> 2 * Collections.frequency(domains, domain) <= domains.size());
     }
 
     /** Members pass it on only to find each other in a recovery, so it leaves out what only a leader acts on. */
