@@ -34,6 +34,8 @@ A cluster that has grown one node at a time is not regrouped.
 
 ## Room
 
+*With three zones there is no longer such a repair: see [keeping apart](keeping-apart.md).*
+
 A repair into another zone is only a stopgap, so it stops when the node is two thirds full. It gives that zone two of the shard's three copies, which `status` reports. I chose that over staying at two copies,
 since a single node's death is far likelier than a second zone's. The directory is never repaired into a majority in one zone, unless it has only three members.
 

@@ -1,6 +1,6 @@
 # dead-voter-has-no-spare: the directory keeps a dead voter if its only spare would give one zone a majority
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by** seeds 22002990 (with `--only collections`) and 22004467, at `e7596f0b`: "the cluster does not repair itself".
 
@@ -10,6 +10,9 @@ But the directory kept it, and no node became ready again. Nothing was lost.
 **Cause.** The only spare was in a, which would then have had three voters of five. `PlacementPlanner.bestStopgap` refuses that while the dead node's zone has any other node, since it takes the zone for down. Here that other node was up.
 It is what [long-dead-node-counts-for-its-zone](long-dead-node-counts-for-its-zone.md) left.
 
-**What is left to try.** Go on with three voters, one in each zone. To take the spare would make the directory depend on zone a. From reading, `drain` of the dead node does take it, and a new node in b or c ends the wait too.
+**Fix.** When no node may take a dead or draining voter's place (R14), the directory does without it, provided that the rest are still in three domains. It then shrinks to one voter in each.
+The last voter of a third domain stays, since it may come back and [make up for the loss of another](repair-puts-majority-on-one-host.md).
 
-**Test.** `ZonePlacementTest.aDeadVoterGoesThoughTheOnlySpareIsInAZoneWithTwo` is expected to fail.
+**Test.** `ZonePlacementTest.aDeadVoterGoesThoughTheOnlySpareIsInAZoneWithTwo` fails without the fix.
+
+**Cost.** The directory has three voters until there are nodes for five again.

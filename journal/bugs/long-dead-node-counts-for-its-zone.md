@@ -1,6 +1,6 @@
 # long-dead-node-counts-for-its-zone: the directory stays a voter short when a zone has lost its nodes one by one
 
-**Status.** Fixed.
+**Status.** Fixed, and since [replaced](../keeping-apart.md). The directory now waits for any third zone, as shards do, until its nodes are drained or called gone. The record, its tests and the planted bug are no longer used.
 
 **Found by** the simulator: "the cluster does not repair itself".
 

@@ -13,8 +13,11 @@ import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.random.RandomGenerator;
@@ -23,7 +26,8 @@ import java.util.stream.IntStream;
 /** Which node of a new cluster is given which file of a backup. Replication then makes the other two copies of each. */
 public record RestorePlan(Manifest manifest, FoundingPlan founding) {
     /**
-     * Deals the shards out, the largest first, to each three nodes in turn. The planner moves members later if their zones or memory call for it.
+     * Deals the shards out, the largest first, to each three nodes in turn. The planner moves members if their sites or memory call for it, and the
+     * cluster opens only once it has spread them (R14).
      *
      * @throws IllegalArgumentException if no cluster can be made so
      */
@@ -34,6 +38,7 @@ public record RestorePlan(Manifest manifest, FoundingPlan founding) {
         List<NodeEntry> nodes = IntStream.range(0, count)
                 .mapToObj(i -> new NodeEntry(i + 1, addresses.get(i), addresses.get(i)))
                 .toList();
+        int[] order = machinesInTurn(nodes);
         List<ShardEntry> shards = new ArrayList<>();
         List<ShardCopy> sources = new ArrayList<>();
         long[] givenBytes = new long[count + 1];
@@ -42,7 +47,7 @@ public record RestorePlan(Manifest manifest, FoundingPlan founding) {
                 .toList()) {
             int first = REPLICATION_FACTOR * shards.size();
             int[] members = IntStream.range(first, first + REPLICATION_FACTOR)
-                    .mapToObj(place -> place % count + 1)
+                    .mapToObj(place -> order[place % count])
                     .sorted(Comparator.comparingLong(node -> givenBytes[node]))
                     .mapToInt(node -> node)
                     .toArray();
@@ -56,16 +61,24 @@ public record RestorePlan(Manifest manifest, FoundingPlan founding) {
         }
         ClusterMap places = manifest.map()
                 .withNodes(nodes, count)
-                .withDirectory(new ShardEntry(
-                        Refs.DIRECTORY,
-                        IntStream.rangeClosed(1, REPLICATION_FACTOR).toArray(),
-                        true,
-                        0))
+                .withDirectory(new ShardEntry(Refs.DIRECTORY, Arrays.copyOf(order, REPLICATION_FACTOR), true, 0))
                 .withShards(shards, manifest.map().highestShard());
         return new RestorePlan(
                 manifest,
                 FoundingPlan.draw(name, places, Set.of(), sources, Set.of(), FoundingPlan.OtherCopies.DELETE, random)
                         .asRestore());
+    }
+
+    /** The nodes' ids: the first of each machine, then the second of each, and so on. Only addresses tell machines apart as yet. */
+    private static int[] machinesInTurn(List<NodeEntry> nodes) {
+        Map<String, Integer> counts = new HashMap<>();
+        int[] ranks = new int[nodes.size() + 1];
+        for (NodeEntry node : nodes)
+            ranks[node.id()] = counts.merge(node.address().replaceFirst(":\\d+$", ""), 1, Integer::sum);
+        return nodes.stream()
+                .sorted(Comparator.comparingInt(node -> ranks[node.id()]))
+                .mapToInt(NodeEntry::id)
+                .toArray();
     }
 
     /** Of the new cluster. */

@@ -423,6 +423,12 @@ public final class NodeLiveness implements NodeObservations {
         return isAbsentFor(node, settings.graceNs());
     }
 
+    @Override
+    public boolean isGone(int node) {
+        LastHeartbeat heard = nodes.get(node);
+        return heard != null && heard.declaredDead;
+    }
+
     private boolean isAbsentFor(int node, long ns) {
         LastHeartbeat heard = nodes.get(node);
         return heard == null || heard.declaredDead || absentNs(heard) >= ns;

@@ -26,6 +26,11 @@ public interface NodeObservations {
         return stateOf(node) == Liveness.DEAD;
     }
 
+    /** Whether an operator has said that it is gone for good. */
+    default boolean isGone(int node) {
+        return false;
+    }
+
     /** Whether it has said that it is about to stop. */
     default boolean isStopping(int node) {
         return false;

@@ -23,6 +23,9 @@ public final class FoundingDriver {
     private static final Logger LOG = LoggerFactory.getLogger(FoundingDriver.class);
     private static final long ASK_EVERY_NS = 100_000_000;
 
+    /** Several times as long as it takes to copy the largest shards. */
+    private static final long MAX_MOVE_NS = 300_000_000_000L;
+
     /** The directory, during this term. A callback runs once the change is applied, or never if the term ends first. */
     public interface Directory {
         ClusterMap map();
@@ -33,6 +36,9 @@ public final class FoundingDriver {
 
         /** H10: commits a map that says how much is held. */
         void count(Hold hold, Runnable done);
+
+        /** R14. Whether some group has, or may have, a majority in one domain, and the planner has yet to end that. */
+        boolean isSpreading();
 
         /** Commits a map whose founding has ended. */
         void open(int typesInUse, Runnable done);
@@ -48,6 +54,8 @@ public final class FoundingDriver {
     /** What each shard holds, until the map has the sum. */
     private final TreeMap<Integer, Hold> holds = new TreeMap<>();
 
+    private long mapVersion;
+    private long mapSeenNs;
     private long nextAskNs;
     private boolean isCommitting;
 
@@ -63,6 +71,7 @@ public final class FoundingDriver {
         FoundingProgress progress = directory.progress();
         int[] waitingFor = waitingFor();
         if (progress.phase() == FoundingPhase.OPEN) {
+            if (awaitsSpreading()) return;
             isCommitting = true;
             directory.open(progress.findings().typesInUse(), () -> LOG.info("The cluster has been founded"));
         } else if (waitingFor.length == 0 && !holds.isEmpty()) {
@@ -73,6 +82,20 @@ public final class FoundingDriver {
             nextAskNs = loop.nanoTime() + ASK_EVERY_NS;
             for (int shard : waitingFor) ask(shard, progress);
         }
+    }
+
+    /**
+     * A plan is drawn before any node has said where it is, so it can put all of a group on one host. The first writes would then be
+     * confirmed there alone. But a move that is stuck must not keep the cluster shut, and the status tells of such a group.
+     */
+    private boolean awaitsSpreading() {
+        if (directory.map().version() != mapVersion) {
+            mapVersion = directory.map().version();
+            mapSeenNs = loop.nanoTime();
+        }
+        if (loop.nanoTime() - nextAskNs < 0) return true;
+        nextAskNs = loop.nanoTime() + ASK_EVERY_NS;
+        return loop.nanoTime() - mapSeenNs < MAX_MOVE_NS && directory.isSpreading();
     }
 
     /** Every member is asked, since none may lead yet. */

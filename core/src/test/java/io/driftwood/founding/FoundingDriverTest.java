@@ -47,6 +47,11 @@ class FoundingDriverTest implements FoundingDriver.Directory {
     }
 
     @Override
+    public boolean isSpreading() {
+        return false;
+    }
+
+    @Override
     public FoundingProgress progress() {
         return progress;
     }

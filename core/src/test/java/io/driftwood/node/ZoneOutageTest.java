@@ -12,6 +12,7 @@ import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.ShardEntry;
 import io.driftwood.wire.ClusterStatus;
+import io.driftwood.wire.Refs;
 import io.driftwood.wire.Site;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -87,20 +88,21 @@ class ZoneOutageTest {
         }
     }
 
-    /** One of those must have a majority of three. {@link #whileItsRepairIsHeldOffNoZoneEverHasAMajority} has no such group. */
+    /**
+     * To have four voters in two zones, the directory must for a moment have three. {@link #whileItsRepairIsHeldOffNoZoneEverHasAMajority}
+     * has no such moment, and no shard ever has.
+     */
     private boolean isRepairedInTwoZones(TestCluster cluster, ClusterMap map, int id) {
-        List<String> zones = map.groups()
-                .filter(group -> group.id() == id)
-                .flatMapToInt(group -> IntStream.of(group.nodes()))
+        if (id != Refs.DIRECTORY) return false;
+        List<String> zones = IntStream.of(map.directory())
                 .mapToObj(node -> Objects.requireNonNull(map.node(node)).site().zone())
-                .distinct()
                 .toList();
         // A node's silence counts from its last heartbeat.
         long dueMs = cluster.nowMs() - (cluster.settings.graceNs() - cluster.settings.heartbeatNs()) / MS;
-        return zones.size() == 2
-                && IntStream.rangeClosed(1, NODES)
-                        .filter(n -> !zones.contains("z" + n % 3))
-                        .allMatch(n -> awaySinceMs.getOrDefault(n, Long.MAX_VALUE) <= dueMs);
+        return IntStream.range(0, 3)
+                .filter(zone -> Collections.frequency(zones, "z" + zone) == 1)
+                .anyMatch(zone ->
+                        IntStream.of(zone(zone)).allMatch(n -> awaySinceMs.getOrDefault(n, Long.MAX_VALUE) <= dueMs));
     }
 
     private static boolean isEveryGroupLed(TestCluster cluster) {
@@ -140,7 +142,7 @@ class ZoneOutageTest {
     }
 
     @Test
-    void aZoneThatLosesItsNodesOneByOneIsNotWaitedForEvenByANewCoordinator() {
+    void aZoneThatHasLostItsNodesOneByOneIsDoneWithoutOnceTheyAreDrained() {
         try (TestCluster cluster = cluster(1)) {
             long twoGracePeriodsNs = 2 * cluster.settings.graceNs();
             kill(cluster, 3);
@@ -151,6 +153,12 @@ class ZoneOutageTest {
             cluster.run(10_000 * MS);
             kill(cluster, 6);
             cluster.run(twoGracePeriodsNs);
+            assertTrue(map(cluster).groups().allMatch(group -> group.isOn(idOf(cluster, 6))));
+            String problems = cluster.status().problems().toString();
+            assertTrue(problems.contains("Add a node in zone z0 or in a new one"), problems);
+
+            assertTrue(cluster.command(AdminCommand.DRAIN, "n6").ok());
+            cluster.run(10_000 * MS);
             assertEquals(5, map(cluster).directory().length);
             assertFalse(map(cluster).directoryGroup().isOn(idOf(cluster, 6)));
             for (ServerNode node : cluster.nodes()) assertTrue(node.health().ready(), node.health()::toString);

@@ -100,7 +100,8 @@ public final class Coordinator {
         stops = new StopChecks(state, liveness, clock);
         commands = new AdminCommandHandler(state, editor, liveness, leases, host);
         statusService = new StatusService(host.loop(), this::snapshot);
-        founding = new FoundingDriver(new FoundingRegistry(state, proposals, editor), host.routes(), host.loop());
+        founding = new FoundingDriver(
+                new FoundingRegistry(state, proposals, editor, liveness), host.routes(), host.loop());
         state.departuresKeptBoundary = false;
         host.loop().schedule(0, this::tick);
     }

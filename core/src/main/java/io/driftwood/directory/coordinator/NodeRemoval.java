@@ -207,7 +207,7 @@ public final class NodeRemoval {
     }
 
     private ShardEntry inNewEpoch(ClusterMap draft, ShardEntry shard, MemberReport heir) {
-        int[] nodes = PlacementPlanner.placeRecovered(draft, heir.node(), liveness);
+        int[] nodes = PlacementPlanner.placeRecovered(drainingGone(draft), heir.node(), liveness);
         return new ShardEntry(
                 shard.id(),
                 nodes,
@@ -261,7 +261,9 @@ public final class NodeRemoval {
     }
 
     private Step ofLed(ShardEntry group) {
-        boolean hasSpare = PlacementPlanner.hasSpareFor(group.id(), map, liveness);
+        boolean hasSpare = gone.stream()
+                .filter(group::isOn)
+                .anyMatch(node -> PlacementPlanner.hasSpareFor(group.id(), node, drainingGone(map), liveness));
         boolean isMoved = gone.stream().noneMatch(group::isOn);
         boolean canShrink = group.id() == Refs.DIRECTORY && group.nodes().length > REPLICATION_FACTOR;
         if (!isMoved && !canShrink && hasNoOtherNode(group))
@@ -274,7 +276,12 @@ public final class NodeRemoval {
                 : step(
                         group,
                         Action.NEEDS_NODE,
-                        "has a leader, but no node with room for a new member. Start another.");
+                        "has a leader, but no node with room for a new member. Start another, away from its other members.");
+    }
+
+    /** R14. The planner is not to wait for their zones, racks or hosts. */
+    private ClusterMap drainingGone(ClusterMap listed) {
+        return listed.withEachNode(node -> gone.contains(node.id()) ? node.withDraining(true) : node);
     }
 
     private boolean hasNoOtherNode(ShardEntry group) {

@@ -6,14 +6,18 @@ import io.driftwood.directory.NodeObservations.Liveness;
 import io.driftwood.directory.NodeReport.MemberReport;
 import io.driftwood.directory.NodeSelector;
 import io.driftwood.directory.status.StatusFormat;
+import io.driftwood.raft.config.GroupPlacement;
 import io.driftwood.wire.ClusterMap.ShardEntry;
+import io.driftwood.wire.Site;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Says whether nodes may stop. Each answer is why not, or empty. It waits until every node has reported since the question came, or
@@ -87,18 +91,40 @@ public final class StopChecks {
                 .filter(node -> !group.suspends(node))
                 .boxed()
                 .toList();
-        return keepsMajority(group, voters, stopping) && keepsMajority(group, placed, stopping);
+        return keepsMajority(group, voters, stopping)
+                && keepsMajority(group, placed, stopping)
+                && keepsTwoDomains(group, leader.status().members(), stopping);
+    }
+
+    /** R13. In a move, a majority of the voters may be in one domain, where it can confirm nothing. */
+    private boolean keepsTwoDomains(ShardEntry group, List<Integer> members, List<Integer> stopping) {
+        if (members.stream().noneMatch(stopping::contains)) return true;
+        List<Integer> placed = IntStream.of(group.nodes()).boxed().toList();
+        List<Integer> serving = serving(group, members, stopping);
+        return Stream.of(Site.Level.values())
+                .filter(level -> GroupPlacement.isSpread(domains(placed, level)))
+                .allMatch(level -> Set.copyOf(domains(serving, level)).size() >= 2);
+    }
+
+    private List<String> domains(List<Integer> nodes, Site.Level level) {
+        return nodes.stream()
+                .flatMap(node -> Stream.ofNullable(state.map().node(node)))
+                .map(node -> node.site().domain(level))
+                .toList();
     }
 
     private boolean keepsMajority(ShardEntry group, List<Integer> voters, List<Integer> stopping) {
         if (voters.stream().noneMatch(stopping::contains)) return true;
-        List<Integer> serving = liveness.members(group.id()).stream()
+        return hearEachOther(serving(group, voters, stopping), voters.size() / 2 + 1);
+    }
+
+    private List<Integer> serving(ShardEntry group, List<Integer> members, List<Integer> stopping) {
+        return liveness.members(group.id()).stream()
                 .filter(member -> member.status().caughtUp())
                 .map(MemberReport::node)
-                .filter(node -> voters.contains(node) && !stopping.contains(node))
+                .filter(node -> members.contains(node) && !stopping.contains(node))
                 .filter(node -> liveness.stateOf(node) == Liveness.UP && !liveness.isStopping(node))
                 .toList();
-        return hearEachOther(serving, voters.size() / 2 + 1);
     }
 
     /** Whether so many of the nodes all do. One that hears the rest is not enough: its log may be too short to be elected. */

@@ -51,15 +51,23 @@ final class Balancer {
         loosestFirst.sort(Comparator.<NodeModel>comparingInt(node -> node.ties(group, null))
                 .thenComparingInt(node -> -node.load()));
         for (NodeModel member : loosestFirst) {
-            var candidates = PlacementPlanner.candidates(model, group, member, node -> node.isWorthTrying(group));
-            NodeModel target = PlacementPlanner.best(model, group, member, candidates);
-            if (target == null || group.sharing(target, member) >= group.sharing(member, member)) continue;
+            NodeModel target = furtherApart(model, group, member);
+            if (target == null) continue;
             if (!target.mayTry(group)) return true;
             model.replace(group, member, target);
             steps--;
             if (!group.isAtRest()) break;
         }
         return false;
+    }
+
+    /** The best place for the member that shares less with the others. To end a domain's majority is worth a node's slack. */
+    static @Nullable NodeModel furtherApart(PlacementModel model, GroupModel group, NodeModel member) {
+        Targets targets = new Targets(model, group, member);
+        boolean isCrowded = model.spread.isCrowded(group);
+        NodeModel target =
+                targets.bestEver(node -> node.isWorthTrying(group) && (isCrowded || targets.leavesSlack(node)));
+        return target != null && group.sharing(target, member) < group.sharing(member, member) ? target : null;
     }
 
     /** Whether no placement on so many zones, racks and hosts could share them less. */
@@ -100,7 +108,7 @@ final class Balancer {
             if (relief(from) <= cost(node)) continue;
             for (GroupModel shard : from.shards) {
                 MemberMove move = new MemberMove(shard, from, node);
-                if (move.isPossible()) moves.add(move);
+                if (move.isPossible(model.spread)) moves.add(move);
             }
         }
         moves.sort(Comparator.<MemberMove>comparingDouble(move -> -relief(move.from()))

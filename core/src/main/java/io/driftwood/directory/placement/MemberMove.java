@@ -9,11 +9,12 @@ record MemberMove(GroupModel shard, NodeModel from, NodeModel to) {
     static final double MAX_FILL_GAP = 0.25;
 
     /** Whether it can start now, and leaves the shard as widely spread. */
-    boolean isPossible() {
+    boolean isPossible(Spread spread) {
         return !shard.members.contains(to)
                 && shard.isAtRest()
                 && to.canTake(shard)
-                && shard.sharing(to, from) <= shard.sharing(from, from);
+                && shard.sharing(to, from) <= shard.sharing(from, from)
+                && spread.admits(shard, from).test(to);
     }
 
     /** How much nearer it brings the nodes to trios, each of which holds the same shards. */

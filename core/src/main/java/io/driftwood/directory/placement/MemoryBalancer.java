@@ -47,8 +47,7 @@ final class MemoryBalancer {
     private boolean useIdleMemory() {
         MemoryShares shares = gauge.shares();
         long capacity = shares.capacityBytes();
-        long heapBytes = model.shards.stream().mapToLong(shard -> shard.bytes).sum();
-        if (gauge.isEnough(capacity) || heapBytes < capacity / 4) return false;
+        if (gauge.isEnough(capacity) || model.heapBytes < capacity / 4) return false;
         long minGainBytes = gauge.idealBytes / model.shards.size() / 16;
         List<NodeModel> idlestFirst = new ArrayList<>(model.usable);
         idlestFirst.sort(Comparator.comparingLong(node -> -shares.unusedBytes(node)));
@@ -70,7 +69,7 @@ final class MemoryBalancer {
                 for (NodeModel from : List.copyOf(shard.members)) {
                     MemberMove move = new MemberMove(shard, from, to);
                     if (!gauge.hasTrials()) return best;
-                    if (from.load() == 1 || !move.isPossible()) continue;
+                    if (from.load() == 1 || !move.isPossible(model.spread)) continue;
                     long after = gauge.bytesAfter(move);
                     if (after <= capacityBytes) continue;
                     best = move;
@@ -86,15 +85,8 @@ final class MemoryBalancer {
     private boolean addShard(List<NodeModel> idlestFirst, List<NodeModel> idle) {
         int maxShards = MAX_SHARDS_FACTOR * model.shardsPerNode(settings) * model.usable.size();
         if (idle.isEmpty() || model.shards.size() >= maxShards || !model.hasShardIds()) return false;
-        GroupModel shard = model.newShard(idle.getFirst());
-        while (shard.members.size() < REPLICATION_FACTOR) {
-            model.add(
-                    shard,
-                    idlestFirst.stream()
-                            .filter(node -> !shard.members.contains(node))
-                            .min(Comparator.comparingInt(node -> shard.sharing(node, null)))
-                            .orElseThrow());
-        }
+        if (model.spread.places(model.usable) < REPLICATION_FACTOR) return false;
+        model.fill(model.newShard(idle.getFirst()), Comparator.comparingInt(idlestFirst::indexOf));
         return true;
     }
 
@@ -140,10 +132,10 @@ final class MemoryBalancer {
     }
 
     /** The best first. */
-    private static List<MemberMove> spreadingMoves(NodeModel from, NodeModel to) {
+    private List<MemberMove> spreadingMoves(NodeModel from, NodeModel to) {
         return from.shards.stream()
                 .map(shard -> new MemberMove(shard, from, to))
-                .filter(move -> move.isPossible() && move.narrowsGap())
+                .filter(move -> move.isPossible(model.spread) && move.narrowsGap())
                 .sorted(Comparator.<MemberMove, Boolean>comparing(move -> !sharesLead(move))
                         .thenComparingLong(move -> -move.shard().bytes))
                 .toList();

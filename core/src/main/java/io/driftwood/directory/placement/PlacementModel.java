@@ -9,12 +9,10 @@ import io.driftwood.directory.NodeObservations.Liveness;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.NodeEntry;
 import io.driftwood.wire.ClusterMap.ShardEntry;
-import io.driftwood.wire.DiskStats;
 import io.driftwood.wire.Fullness;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Site;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -23,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -70,6 +69,14 @@ final class PlacementModel {
             return entry.id();
         }
 
+        FailureDomain domain(Site.Level level) {
+            return switch (level) {
+                case ZONE -> zone;
+                case RACK -> rack;
+                case HOST -> host;
+            };
+        }
+
         int load() {
             return shards.size();
         }
@@ -108,11 +115,12 @@ final class PlacementModel {
 
         boolean hasMemoryFor(GroupModel group) {
             if (group.id == Refs.DIRECTORY) return true;
-            return (group.bytes == 0 || freeBytes() >= group.bytes) && room.hasJavaHeapFor(tableBytesWith(group));
+            return (group.bytes == 0 || freeBytes() >= group.bytes) && hasJavaHeapFor(group);
         }
 
-        private long[] tableBytesWith(GroupModel group) {
-            return heldWith(group).mapToLong(shard -> shard.tableBytes).toArray();
+        boolean hasJavaHeapFor(GroupModel group) {
+            return room.hasJavaHeapFor(
+                    heldWith(group).mapToLong(shard -> shard.tableBytes).toArray());
         }
 
         private Stream<GroupModel> heldWith(GroupModel group) {
@@ -287,11 +295,6 @@ final class PlacementModel {
                     && !one.host.spanned.contains(level);
         }
 
-        /** The member that shares the most with the others. */
-        NodeModel mostCrowded() {
-            return Collections.max(members.reversed(), Comparator.comparingInt(node -> sharing(node, node)));
-        }
-
         long membersIn(FailureDomain zone) {
             return members.stream().filter(member -> member.zone == zone).count();
         }
@@ -312,7 +315,9 @@ final class PlacementModel {
     final NodeObservations seen;
     private final Map<Integer, NodeModel> byId = new HashMap<>();
     final ClusterMap base;
-    private long usableBytes;
+    final Spread spread;
+    final long heapBytes;
+    long usableBytes;
     private int highestShard;
 
     PlacementModel(ClusterMap map, NodeObservations seen) {
@@ -342,6 +347,8 @@ final class PlacementModel {
 
         directory = load(map.directoryGroup());
         for (ShardEntry entry : map.shards()) shards.add(load(entry));
+        heapBytes = NodeModel.bytesOf(shards);
+        spread = new Spread(nodes, directory, seen);
     }
 
     private static void noteLabels(NodeModel node, Map<String, String> labelsOfHosts) {
@@ -402,46 +409,10 @@ final class PlacementModel {
 
     /** A copy in which every move that is under way is over. */
     PlacementModel whenSettled() {
-        PlacementModel copy = new PlacementModel(toMap(), seen instanceof Settled ? seen : new Settled(seen));
+        PlacementModel copy =
+                new PlacementModel(toMap(), seen instanceof SettledObservations ? seen : new SettledObservations(seen));
         copy.setSparesAside();
         return copy;
-    }
-
-    private record Settled(NodeObservations seen) implements NodeObservations {
-        @Override
-        public Liveness stateOf(int node) {
-            return seen.stateOf(node);
-        }
-
-        @Override
-        public long incarnation(int node) {
-            return seen.incarnation(node);
-        }
-
-        @Override
-        public int[] voters(ShardEntry group) {
-            return seen.voters(group).length == 0 ? new int[0] : group.nodes();
-        }
-
-        @Override
-        public long bytes(int shard) {
-            return seen.bytes(shard);
-        }
-
-        @Override
-        public long tableBytes(ShardEntry shard) {
-            return seen.tableBytes(shard);
-        }
-
-        @Override
-        public long tableRoomBytes(NodeEntry node) {
-            return seen.tableRoomBytes(node);
-        }
-
-        @Override
-        public @Nullable DiskStats disk(int node) {
-            return seen.disk(node);
-        }
     }
 
     /** The least that it is for a given heap is when every node is as full as the others. */
@@ -509,6 +480,24 @@ final class PlacementModel {
         shards.add(shard);
         add(shard, home);
         return shard;
+    }
+
+    /**
+     * Gives a new shard the rest of its members, each as far from the others as can be, and then the first in that order. It must have
+     * two, and gets a third only where R14 allows.
+     */
+    void fill(GroupModel shard, Comparator<NodeModel> order) {
+        while (shard.members.size() < REPLICATION_FACTOR) {
+            Predicate<NodeModel> admitted = spread.admits(shard, null);
+            NodeModel next = usable.stream()
+                    .filter(node -> !shard.members.contains(node))
+                    .min(Comparator.<NodeModel, Boolean>comparing(node -> !admitted.test(node))
+                            .thenComparingInt(node -> shard.sharing(node, null))
+                            .thenComparing(order))
+                    .orElse(null);
+            if (next == null || (shard.members.size() > 1 && !admitted.test(next))) return;
+            add(shard, next);
+        }
     }
 
     void add(GroupModel group, NodeModel node) {

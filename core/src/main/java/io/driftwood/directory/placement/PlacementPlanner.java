@@ -5,16 +5,23 @@ import static io.driftwood.directory.DirectorySettings.REPLICATION_FACTOR;
 import io.driftwood.directory.DirectorySettings;
 import io.driftwood.directory.NodeObservations;
 import io.driftwood.directory.NodeObservations.Liveness;
+import io.driftwood.directory.placement.PlacementModel.FailureDomain;
 import io.driftwood.directory.placement.PlacementModel.GroupModel;
 import io.driftwood.directory.placement.PlacementModel.NodeModel;
 import io.driftwood.wire.ClusterMap;
+import io.driftwood.wire.LoneDeaths;
 import io.driftwood.wire.Refs;
+import io.driftwood.wire.Site;
 import io.driftwood.wire.Writer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,22 +36,20 @@ public final class PlacementPlanner {
     /** Of a node's memory. A repair does not wait for limits to be lowered (M5), so a node can be a little too full. */
     public static final double MAX_FILL = 1.03;
 
-    /** Of a node's memory, for a repair that only lasts out an outage. Garbage needs half as much again as the live objects. */
-    private static final double MAX_STOPGAP_FILL = 2.0 / 3;
-
     private static final int MAX_NEW_SHARDS = 192;
     private static final int DIRECTORY_MEMBERS = 5;
 
     private final PlacementModel model;
     private final DirectorySettings settings;
-    private final ZoneLosses losses;
     private final int shardsPerNode;
     private int steps;
+
+    /** The balancers would fill the room again. */
+    private boolean isMakingRoom;
 
     private PlacementPlanner(PlacementModel model, DirectorySettings settings) {
         this.model = model;
         this.settings = settings;
-        losses = new ZoneLosses(model);
         shardsPerNode = model.shardsPerNode(settings);
         steps = Math.clamp(MAX_NODE_VISITS / Math.max(1, model.nodes.size()), REPLICATION_FACTOR, MAX_NEW_SHARDS);
     }
@@ -55,7 +60,10 @@ public final class PlacementPlanner {
         PlacementPlanner planner = new PlacementPlanner(model, settings);
         planner.dropUnopenable();
         planner.repairDirectory();
-        for (GroupModel shard : model.shards) planner.repair(shard);
+        for (GroupModel shard : model.shards) {
+            List<NodeModel> stuck = planner.repair(shard);
+            if (!stuck.isEmpty()) planner.makeRoom(shard, stuck.getFirst());
+        }
         for (GroupModel shard : model.shards) planner.moveRefused(shard);
         for (NodeModel node : model.usable) planner.shed(node);
         MemoryHandover handover = new MemoryHandover(model);
@@ -65,7 +73,9 @@ public final class PlacementPlanner {
             for (GroupModel shard : model.shards) planner.resize(shard);
             boolean allPlaced = planner.placeNewShards();
             // Balancing before every new shard has its place would copy members to nodes that are about to fill.
-            if (allPlaced && model.shards.stream().noneMatch(PlacementPlanner::awaitsLeaderForRepair)) {
+            if (allPlaced
+                    && !planner.isMakingRoom
+                    && model.shards.stream().noneMatch(PlacementPlanner::awaitsLeaderForRepair)) {
                 new Balancer(model, settings, planner.steps).balance();
                 new MemoryBalancer(model, settings).balance();
                 new LoadBalancer(model, settings).balance();
@@ -74,7 +84,7 @@ public final class PlacementPlanner {
         MemoryShares.assign(model, settings.shardCapBytes());
         handover.holdBack();
         Suspensions.assign(model);
-        return model.toMap().withLoneDeaths(planner.losses.toRecord());
+        return model.toMap().withLoneDeaths(LoneDeaths.NONE);
     }
 
     /** Balancing meanwhile could spread the free memory so thin that no node had room for its new member. */
@@ -82,44 +92,65 @@ public final class PlacementPlanner {
         return shard.isUnheard() && first(shard, node -> node.liveness == Liveness.DEAD) != null;
     }
 
-    /** The shards that could replace a dead or draining member, if any node could take one. */
-    public static int[] strandedShards(ClusterMap map, NodeObservations seen) {
+    /**
+     * The shards that could replace a dead or draining member, if any node could take one. They are listed by the zone, rack or host in
+     * which one more node would do, or by "" if it could be anywhere.
+     */
+    public static SortedMap<String, List<Integer>> strandedShards(ClusterMap map, NodeObservations seen) {
         PlacementModel model = new PlacementModel(map, seen);
-        return model.shards.stream()
-                .filter(shard ->
-                        shard.open && shard.isLed() && shard.members.stream().anyMatch(NodeModel::isLeaving))
-                .filter(shard -> model.usable.stream()
-                        .noneMatch(node -> !shard.members.contains(node) && node.hasMemoryFor(shard)))
-                .mapToInt(shard -> shard.id)
-                .toArray();
+        SortedMap<String, List<Integer>> stranded = new TreeMap<>();
+        for (GroupModel shard : model.shards) {
+            NodeModel leaving = leaving(shard).stream().findFirst().orElse(null);
+            if (shard.open && shard.isLed() && leaving != null && !canReplace(model, shard, leaving))
+                stranded.computeIfAbsent(lacking(model, shard, leaving), _ -> new ArrayList<>())
+                        .add(shard.id);
+        }
+        return stranded;
     }
 
-    /** Whether some node that is up, and has no member of the group, has room for one. */
-    public static boolean hasSpareFor(int id, ClusterMap map, NodeObservations seen) {
+    private static boolean canReplace(PlacementModel model, GroupModel group, NodeModel leaving) {
+        Targets targets = new Targets(model, group, leaving);
+        return targets.nodes().anyMatch(targets::hasRoom) || roomFor(model, group, leaving) != null;
+    }
+
+    /** The member's own domain, at the largest level at which R14 rules out some node. */
+    private static String lacking(PlacementModel model, GroupModel shard, NodeModel leaving) {
+        for (Site.Level level : model.spread.levels()) {
+            Set<FailureDomain> taken = shard.members.stream()
+                    .filter(member -> member != leaving)
+                    .map(member -> member.domain(level))
+                    .collect(Collectors.toSet());
+            if (model.usable.stream()
+                    .anyMatch(node -> !shard.members.contains(node) && taken.contains(node.domain(level))))
+                return leaving.entry.site().domain(level);
+        }
+        return "";
+    }
+
+    /** Whether some node that is up could take the place of a member that is gone. The map must list the gone nodes as draining. */
+    public static boolean hasSpareFor(int id, int gone, ClusterMap map, NodeObservations seen) {
         PlacementModel model = new PlacementModel(map, seen);
         GroupModel group = id == Refs.DIRECTORY ? model.directory : model.shard(id);
-        return model.nodes.stream()
-                .anyMatch(node ->
-                        node.liveness == Liveness.UP && !group.members.contains(node) && node.hasMemoryFor(group));
+        NodeModel leaving = model.node(gone);
+        return canReplace(model, group, leaving)
+                || lastResorts(model, group, leaving).anyMatch(node -> node.hasMemoryFor(group));
     }
 
-    /** The nodes for a group that goes on from its last member: that one's, and others to make three. */
+    /** Whether a domain has a majority of some group, and there is room to move a member out of it. */
+    public static boolean canSpreadFurther(ClusterMap map, NodeObservations seen) {
+        PlacementModel model = new PlacementModel(map, seen);
+        return Stream.concat(Stream.of(model.directory), model.shards.stream())
+                .filter(group -> model.spread.isCrowded(group) && first(group, NodeModel::isLeaving) == null)
+                .anyMatch(group ->
+                        group.members.stream().anyMatch(member -> Balancer.furtherApart(model, group, member) != null));
+    }
+
+    /** The nodes for a group that goes on from its last member: that one's, and others to make three, if they can be kept apart. */
     public static int[] placeRecovered(ClusterMap map, int heir, NodeObservations seen) {
         PlacementModel model = new PlacementModel(map, seen);
-        List<NodeModel> chosen = new ArrayList<>();
-        model.nodes.stream().filter(node -> node.id() == heir).forEach(chosen::add);
-        Comparator<NodeModel> best = Comparator.<NodeModel, Boolean>comparing(
-                        node -> chosen.stream().anyMatch(other -> other.host == node.host))
-                .thenComparingInt(NodeModel::load);
-        while (chosen.size() < REPLICATION_FACTOR) {
-            NodeModel next = model.usable.stream()
-                    .filter(node -> !chosen.contains(node))
-                    .min(best)
-                    .orElse(null);
-            if (next == null) break;
-            chosen.add(next);
-        }
-        return chosen.stream().mapToInt(NodeModel::id).toArray();
+        GroupModel shard = model.newShard(model.node(heir));
+        model.fill(shard, Comparator.comparingInt(NodeModel::load));
+        return shard.members.stream().mapToInt(NodeModel::id).toArray();
     }
 
     public static boolean areSame(ClusterMap one, ClusterMap other) {
@@ -147,53 +178,55 @@ public final class PlacementPlanner {
         return false;
     }
 
-    /** Replaces one member that is dead or draining, or can't join. Returns it if it found nowhere to put it. */
-    private @Nullable NodeModel repair(GroupModel group) {
+    /** Replaces one member that is dead or draining. If it finds nowhere to put any of them, it returns them. */
+    private List<NodeModel> repair(GroupModel group) {
         // Without a leader the group can't change its members, and naming others would only hide where its data is.
-        if (!group.open || !group.isLed() || steps == 0) return null;
-        NodeModel leaving = first(group, node -> node.liveness == Liveness.DEAD);
+        if (!group.open || !group.isLed() || steps == 0) return List.of();
+        List<NodeModel> leaving = leaving(group);
+        if (leaving.isEmpty() || (leaving.getFirst().liveness != Liveness.DEAD && !isCopied(group))) return List.of();
+        for (NodeModel member : leaving) if (replace(group, member)) return List.of();
+        return leaving;
+    }
 
-        if (leaving == null && isCopied(group)) leaving = first(group, NodeModel::isLeaving);
-        if (leaving == null) return null;
-        NodeModel target = bestEffort(group, leaving);
-        if (target != null && isWorthWaiting(group, leaving, target)) return null;
-        if (target != null && isStopgap(group, leaving, target)) target = bestStopgap(group, leaving);
-        if (target == null && leaving.liveness == Liveness.DEAD) target = lastResort(group);
-        if (target == null) return leaving;
+    /** The dead members, or else the draining ones. */
+    private static List<NodeModel> leaving(GroupModel group) {
+        boolean hasDead = first(group, node -> node.liveness == Liveness.DEAD) != null;
+        return group.members.stream()
+                .filter(node -> hasDead ? node.liveness == Liveness.DEAD : node.isLeaving())
+                .toList();
+    }
+
+    /** Returns whether it has found a place, or is waiting for one. */
+    private boolean replace(GroupModel group, NodeModel leaving) {
+        Targets targets = new Targets(model, group, leaving);
+        NodeModel target = targets.bestEffort();
+        if (target != null && isWorthWaiting(group, leaving, target, targets)) return true;
+        // A zone's worth of such repairs must leave the rest room to work.
+        if (target != null && isStopgap(group, leaving, target))
+            target = targets.bestWorthTrying(node -> node.fill(group.bytes) <= Targets.COMFORTABLE_FILL);
+        if (target == null && leaving.liveness == Liveness.DEAD) target = lastResort(group, leaving);
+        if (target == null) return false;
         model.replace(group, leaving, target);
         steps--;
-        return null;
+        return true;
     }
 
-    /** For a member that the group needs. It may wait at a node that refuses it, which then says that it lacks room. */
-    private @Nullable NodeModel bestEffort(GroupModel group, @Nullable NodeModel replaced) {
-        return bestNow(group, replaced, _ -> true);
+    private void makeRoom(GroupModel shard, NodeModel leaving) {
+        Targets targets = new Targets(model, shard, leaving);
+        List<MemberMove> moves = targets.nodes().anyMatch(targets::hasRoom) ? null : roomFor(model, shard, leaving);
+        if (moves == null) return;
+        isMakingRoom = true;
+        for (MemberMove move : moves) {
+            if (steps == 0 || !move.to().canTake(move.shard())) continue;
+            model.replace(move.shard(), move.from(), move.to());
+            steps--;
+        }
     }
 
-    /** For a move that is not worth making to a node that is sure to refuse it. */
-    private @Nullable NodeModel bestTarget(GroupModel group, NodeModel replaced, Predicate<NodeModel> suits) {
-        return bestNow(group, replaced, suits.and(node -> node.isWorthTrying(group)));
-    }
-
-    /** The best of the candidates that are not busy with copies. */
-    private @Nullable NodeModel bestNow(GroupModel group, @Nullable NodeModel replaced, Predicate<NodeModel> suits) {
-        return best(
-                model,
-                group,
-                replaced,
-                candidates(model, group, replaced, suits).and(node -> node.mayTry(group)));
-    }
-
-    /**
-     * The suitable nodes with room for a member. One whose disk is not sure to hold it counts if it is further from the other members than
-     * any that is. It may hold it, and refuses a copy that it can't (S9).
-     */
-    static Predicate<NodeModel> candidates(
-            PlacementModel model, GroupModel group, @Nullable NodeModel replaced, Predicate<NodeModel> suits) {
-        Predicate<NodeModel> isSure = node -> node.canTake(group) || node.hasRoomFor(group);
-        NodeModel sure = best(model, group, replaced, suits.and(isSure));
-        int sharing = sure == null ? Integer.MAX_VALUE : group.sharing(sure, replaced);
-        return suits.and(isSure.or(node -> group.sharing(node, replaced) < sharing && node.hasMemoryFor(group)));
+    /** None is made for a repair that only lasts out an outage. */
+    private static @Nullable List<MemberMove> roomFor(PlacementModel model, GroupModel group, NodeModel leaving) {
+        if (group.id == Refs.DIRECTORY || (leaving.liveness == Liveness.DEAD && leaving.zone.isDown())) return null;
+        return RoomMaker.moves(model, group, leaving, node -> !isStopgap(group, leaving, node));
     }
 
     /** It goes only to a disk with more room, so that it can't go to and fro between two that refuse it. */
@@ -204,45 +237,31 @@ public final class PlacementPlanner {
         if (full == null) return;
         Predicate<NodeModel> suits = node -> shard.votes(node)
                 || (node.isWorthTrying(shard) && node.room.freeDiskBytes() > full.room.freeDiskBytes());
-        NodeModel target = best(model, shard, full, candidates(model, shard, full, suits));
+        NodeModel target = new Targets(model, shard, full).bestEver(suits);
         if (target == null || !target.mayTry(shard)) return;
         model.replace(shard, full, target);
         steps--;
     }
 
-    /** Whether the member's whole zone is down, or the repair would put two members in one. */
+    /** Whether a shard's member would leave a zone that is wholly down, or join another in one. */
     private static boolean isStopgap(GroupModel group, NodeModel leaving, NodeModel target) {
-        return leaving.liveness == Liveness.DEAD
+        return group.id != Refs.DIRECTORY
+                && leaving.liveness == Liveness.DEAD
                 && target.zone != leaving.zone
                 && (leaving.zone.isDown() || group.membersIn(target.zone) >= group.membersIn(leaving.zone));
     }
 
     /**
-     * A zone's worth of such repairs must leave the rest room to work, and the directory must not come to depend on one zone while
-     * another is only down. The death of a zone's last node is no outage, and a node that is drained is not coming back.
+     * Whether a node on a better host is only busy with copies; or, in a drain, has only just fallen silent.
      */
-    private @Nullable NodeModel bestStopgap(GroupModel group, NodeModel leaving) {
-        boolean awaitsZone = losses.hasCompany(leaving) && !leaving.entry.draining();
-        Predicate<NodeModel> suits = group.id == Refs.DIRECTORY
-                ? node -> !awaitsZone
-                        || group.members.size() <= REPLICATION_FACTOR
-                        || 2 * (group.membersIn(node.zone) + 1) <= group.members.size()
-                : node -> node.fill(group.bytes) <= MAX_STOPGAP_FILL;
-        return bestTarget(group, leaving, suits);
-    }
-
-    /**
-     * Whether a node on a better host is only busy with copies; or, in a drain, has only just fallen silent. With two voters
-     * on one host, a write could be confirmed on that host alone.
-     */
-    private boolean isWorthWaiting(GroupModel group, NodeModel leaving, NodeModel target) {
+    private boolean isWorthWaiting(GroupModel group, NodeModel leaving, NodeModel target, Targets targets) {
         int sharing = group.sharing(target, leaving);
         return sharing > 0
                 && model.nodes.stream()
                         .filter(node -> leaving.liveness == Liveness.DEAD ? node.isUsable() : !node.isLeaving())
-                        .anyMatch(node -> !group.members.contains(node)
+                        .anyMatch(node -> targets.admits(node)
                                 && group.sharing(node, leaving) < sharing
-                                && node.hasMemoryFor(group));
+                                && targets.hasRoom(node));
     }
 
     /** A node that has come back with less memory than its members take gives them up, the largest first. */
@@ -253,22 +272,28 @@ public final class PlacementPlanner {
         for (GroupModel shard : largestFirst) {
             if (steps == 0 || node.fill(0) <= 1) return;
             boolean canMove = shard.isAtRest() || shard.lacksOnly(node);
-            NodeModel target = canMove && shard.bytes > 0 ? bestTarget(shard, node, _ -> true) : null;
+            NodeModel target =
+                    canMove && shard.bytes > 0 ? new Targets(model, shard, node).bestWorthTrying(_ -> true) : null;
             if (target == null || shard.sharing(target, node) > shard.sharing(node, node)) continue;
             model.replace(shard, node, target);
             steps--;
         }
     }
 
-    /** A drain is allowed only while three other nodes are left. If they no longer are, a third copy matters more. */
-    private @Nullable NodeModel lastResort(GroupModel group) {
-        if (model.usable.size() >= REPLICATION_FACTOR || group.members.size() > REPLICATION_FACTOR) return null;
-        if (!group.members.containsAll(model.usable)) return null;
-        return model.nodes.stream()
-                .filter(node -> node.liveness == Liveness.UP && !group.members.contains(node))
+    private @Nullable NodeModel lastResort(GroupModel group, NodeModel leaving) {
+        return lastResorts(model, group, leaving)
                 .filter(node -> node.mayTry(group))
                 .min(Comparator.comparing(node -> !node.canTake(group)))
                 .orElse(null);
+    }
+
+    /** A drain is allowed only while three other nodes are left. If they no longer are, a third copy matters more. */
+    private static Stream<NodeModel> lastResorts(PlacementModel model, GroupModel group, NodeModel leaving) {
+        if (model.usable.size() >= REPLICATION_FACTOR || group.members.size() > REPLICATION_FACTOR)
+            return Stream.empty();
+        if (!group.members.containsAll(model.usable)) return Stream.empty();
+        Targets targets = new Targets(model, group, leaving);
+        return model.nodes.stream().filter(node -> node.liveness == Liveness.UP && targets.admits(node));
     }
 
     /** Whether every member is up and votes. A draining member waits for that: it is a good copy meanwhile. */
@@ -283,37 +308,33 @@ public final class PlacementPlanner {
         return null;
     }
 
-    /** A node that is short of members and shares other shards with these comes before an idler one, so that trios form again. */
-    static @Nullable NodeModel best(
-            PlacementModel model, GroupModel group, @Nullable NodeModel replaced, Predicate<NodeModel> allowed) {
-        return model.usable.stream()
-                .filter(node -> !group.members.contains(node) && allowed.test(node))
-                .min(Comparator.<NodeModel>comparingInt(node -> group.sharing(node, replaced))
-                        .thenComparing(node -> !group.votes(node)) // It was on its way out, and has the data still.
-                        .thenComparingInt(node -> model.isShortOfMembers(node) ? -node.ties(group, replaced) : 0)
-                        .thenComparingDouble(node -> node.burden(node.load() + 1))
-                        .thenComparing(node -> !node.isPartnerOf(group.home())))
-                .orElse(null);
-    }
-
     private void repairDirectory() {
         GroupModel directory = model.directory;
-        NodeModel stuck = repair(directory);
-        // After a power cut a group waits for all its members (R4), so a dead one is worse than none.
-        boolean nobodyElse = directory.members.containsAll(model.usable);
-        if (stuck != null && nobodyElse && directory.members.size() > REPLICATION_FACTOR)
-            model.remove(directory, stuck);
+        List<NodeModel> stuck = repair(directory);
+        if (directory.members.size() <= REPLICATION_FACTOR) return;
+        // After a power cut a group waits for all its members (R4), so a dead one is worse than none. But the last in
+        // a third domain stays, since it can come back and make up for the loss of another.
+        stuck.stream()
+                .filter(member ->
+                        new Targets(model, directory, member).nodes().findAny().isEmpty())
+                .filter(member -> model.spread.canDoWithout(directory, member))
+                .findFirst()
+                .ifPresent(member -> model.remove(directory, member));
     }
 
-    /** Three members in three zones outlive any one of them, and five don't if three must share a zone. */
+    /** Three members in three domains outlive any one of them, and five don't if three must share one. */
     private boolean suitsFullDirectory() {
-        if (model.usableZones() < REPLICATION_FACTOR) return model.usable.size() >= DIRECTORY_MEMBERS;
-        int places = model.usable.stream()
-                .map(node -> node.zone)
-                .distinct()
-                .mapToInt(zone -> Math.min(zone.usableNodes, DIRECTORY_MEMBERS / 2))
+        return model.usable.size() >= DIRECTORY_MEMBERS
+                && model.spread.levels().stream().allMatch(level -> directoryPlaces(level) >= DIRECTORY_MEMBERS);
+    }
+
+    private long directoryPlaces(Site.Level level) {
+        return model.usable.stream()
+                .collect(Collectors.groupingBy(node -> node.domain(level), Collectors.counting()))
+                .values()
+                .stream()
+                .mapToLong(nodes -> Math.min(nodes, DIRECTORY_MEMBERS / 2))
                 .sum();
-        return places >= DIRECTORY_MEMBERS;
     }
 
     private void resizeDirectory() {
@@ -321,42 +342,49 @@ public final class PlacementPlanner {
         if (!directory.isAtRest()) return;
         int size = directory.members.size();
         int wanted = suitsFullDirectory() ? DIRECTORY_MEMBERS : REPLICATION_FACTOR;
-        boolean isCrowded = 2 * directory.membersIn(directory.mostCrowded().zone) >= size
-                && model.usableZones() >= REPLICATION_FACTOR;
         // The data that a cluster is founded on may list more members than a group should have.
-        if (size > DIRECTORY_MEMBERS || (size > wanted && isCrowded)) model.remove(directory, directory.mostCrowded());
+        if (size > DIRECTORY_MEMBERS || (size > wanted && model.spread.needsOneDomain(directory))) shrink(directory);
         if (size >= wanted) return;
-        NodeModel target = model.usable.stream()
-                .filter(node -> !directory.members.contains(node))
+        new Targets(model, directory, null)
+                .nodes()
                 .min(Comparator.comparingInt(node -> directory.sharing(node, null)))
-                .orElse(null);
-        if (target == null) return;
-        model.add(directory, target);
+                .ifPresent(target -> model.add(directory, target));
+    }
+
+    /** Takes out the member that shares the most with the others. */
+    private void shrink(GroupModel group) {
+        group.members.reversed().stream()
+                .filter(member -> model.spread.canDoWithout(group, member))
+                .max(Comparator.comparingInt(member -> group.sharing(member, member)))
+                .ifPresent(member -> model.remove(group, member));
     }
 
     /** A recovery or a founding makes do with whatever nodes there are, which may not come to three. */
     private void resize(GroupModel shard) {
         if (shard.members.size() == REPLICATION_FACTOR || !shard.isAtRest()) return;
         if (shard.members.size() > REPLICATION_FACTOR) {
-            model.remove(shard, shard.members.getLast());
+            shrink(shard);
             return;
         }
-        NodeModel target = bestEffort(shard, null);
+        NodeModel target = new Targets(model, shard, null).bestEffort();
         if (target != null) model.add(shard, target);
     }
 
     /** Returns whether the cluster now has all the shards that it should. */
     private boolean placeNewShards() {
         int usable = model.usable.size();
-        if (usable < REPLICATION_FACTOR) return true;
-        int wanted = Math.max(usable * shardsPerNode, model.shards.size() + outgrown());
+        int places = model.spread.places(model.usable);
+        if (usable < REPLICATION_FACTOR || places < 2) return true;
+        // R14. While a third domain is away, a shard is made only if the heap needs it, and begins with two members.
+        int wanted =
+                Math.max(places < REPLICATION_FACTOR ? 0 : usable * shardsPerNode, model.shards.size() + outgrown());
         int fairLoad = Math.ceilDiv(wanted * REPLICATION_FACTOR, usable);
         steps -= steps % REPLICATION_FACTOR; // Stop between trios rather than in the middle of one.
         while (model.shards.size() < wanted && model.hasShardIds()) {
             if (steps == 0) return false;
             steps--;
             GroupModel shard = model.newShard(bestHome(fairLoad));
-            while (shard.members.size() < REPLICATION_FACTOR) model.add(shard, bestFollower(shard, fairLoad));
+            model.fill(shard, asFollower(shard, fairLoad));
         }
         return true;
     }
@@ -402,15 +430,11 @@ public final class PlacementPlanner {
      * Partners come before idler nodes, so that new nodes fall into trios that hold the same three shards: each then
      * replicates to just two others, and its groups share their packets and fsyncs.
      */
-    private NodeModel bestFollower(GroupModel shard, int fairLoad) {
-        return model.usable.stream()
-                .filter(node -> !shard.members.contains(node))
-                .min(Comparator.<NodeModel>comparingInt(node -> shard.sharing(node, null))
-                        .thenComparing(node -> node.load() >= fairLoad)
-                        .thenComparing(node -> !shard.home().isPartnerOf(node))
-                        .thenComparingInt(NodeModel::load)
-                        .thenComparingInt(node -> -spare(node, fairLoad)))
-                .orElseThrow();
+    private static Comparator<NodeModel> asFollower(GroupModel shard, int fairLoad) {
+        return Comparator.<NodeModel, Boolean>comparing(node -> node.load() >= fairLoad)
+                .thenComparing(node -> !shard.home().isPartnerOf(node))
+                .thenComparingInt(NodeModel::load)
+                .thenComparingInt(node -> -spare(node, fairLoad));
     }
 
     /** A node puts a new member on a loop by its shard's number. With a loop for each shard that it leads, these are on the same one. */

@@ -259,10 +259,15 @@ final class ProblemList {
     private void ofStranded(List<ClusterStatus.Node> nodes) {
         if (nodes.stream().noneMatch(node -> node.state() == NodeState.DEAD || node.state() == NodeState.DRAINING))
             return;
-        int[] stranded = PlacementPlanner.strandedShards(map, liveness);
-        if (stranded.length > 0)
-            add("No other node has room for a member of " + StatusFormat.list("shard", stranded)
-                    + ", of those that are heard from. Add a node.");
+        PlacementPlanner.strandedShards(map, liveness).forEach((domain, shards) -> {
+            String which = StatusFormat.list(
+                    "shard", shards.stream().mapToInt(id -> id).toArray());
+            add("No other node has room for a member of " + which
+                    + (domain.isEmpty()
+                            ? ", of those that are heard from. Add a node."
+                            : ", but for those beside its other members, where one failure could lose data. Add a node in "
+                                    + domain + " or in a new one, or bring back those that are down."));
+        });
     }
 
     private void ofOverfull(ClusterStatus.Node node) {

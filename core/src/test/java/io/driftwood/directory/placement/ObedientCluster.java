@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -48,6 +49,7 @@ final class ObedientCluster implements NodeObservations {
     IntFunction<String> racks = _ -> "";
     IntFunction<String> zones = _ -> "";
     long memory = 6L << 30;
+    Consumer<ClusterMap> eachPlan = _ -> {};
     int copies;
     int plans;
 
@@ -61,6 +63,11 @@ final class ObedientCluster implements NodeObservations {
         return this;
     }
 
+    ObedientCluster drain(int id) {
+        map = map.withEachNode(node -> node.id() == id ? node.withDraining(true) : node);
+        return this;
+    }
+
     ClusterMap plan() {
         return PlacementPlanner.plan(map, this, settings, true);
     }
@@ -70,6 +77,7 @@ final class ObedientCluster implements NodeObservations {
         for (plans = 0; plans < 1000; plans++) {
             ClusterMap next = plan();
             if (Arrays.equals(encode(next), encode(map))) return this;
+            eachPlan.accept(next);
             for (ShardEntry before : map.shards()) {
                 int[] after = Objects.requireNonNull(next.shard(before.id())).nodes();
                 copies += (int)

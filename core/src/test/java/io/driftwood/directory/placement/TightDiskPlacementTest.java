@@ -58,7 +58,7 @@ class TightDiskPlacementTest {
 
     @Test
     void aLostZoneIsRepairedOntoATightDisk() {
-        cluster.zones = node -> "z" + Math.min(node, 3);
+        cluster.zones = node -> "z" + node;
         found(4);
         cluster.bytes.put(1, 110 * MB);
         cluster.disks.put(spares()[0], 270 * MB);

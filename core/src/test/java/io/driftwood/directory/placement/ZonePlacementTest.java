@@ -4,10 +4,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.directory.NodeObservations.Liveness;
-import io.driftwood.testing.KnownBug;
 import io.driftwood.wire.ClusterMap.NodeEntry;
 import io.driftwood.wire.ClusterMap.ShardEntry;
-import io.driftwood.wire.LoneDeaths;
 import io.driftwood.wire.Site;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -67,12 +65,12 @@ class ZonePlacementTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"9, 1, 2", "30, 1, 2", "399, 1, 2", "30, 2, 2", "99, 4, 2.6"})
+    @CsvSource({"9, 1, 2", "30, 1, 2", "399, 1, 2", "30, 2, 2", "99, 4, 2"})
     void nodesGoBackToTriosWhenAZoneComesBack(int nodes, int shardsPerNode, double partners) {
         ObedientCluster cluster = inZones(3, nodes, shardsPerNode);
         assertEquals(2, cluster.partners().getMax());
         lose(cluster, "z1");
-        assertSpread(cluster.settle(), cluster.zones, 2);
+        assertEquals(0, cluster.settle().copies);
         cluster.down.clear();
         cluster.settle().assertEven();
         assertSpread(cluster, cluster.zones, 3);
@@ -93,7 +91,7 @@ class ZonePlacementTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"3, 30, true", "3, 65, false", "4, 65, false"})
+    @CsvSource({"3, 30, false", "4, 30, true", "4, 65, false"})
     void theRepairOfAZoneLeavesTheRestRoomToWork(int zones, int percentFull, boolean isRepaired) {
         ObedientCluster cluster = inZones(zones, 36, 1);
         long bytes = cluster.memory * percentFull / 300;
@@ -121,30 +119,22 @@ class ZonePlacementTest {
     }
 
     @Test
-    void butAZonesOnlyNodeIsReplaced() {
+    void norIfThatZoneHadOnlyOneNodeUntilItIsDrained() {
         ObedientCluster cluster = new ObedientCluster();
         cluster.zones = node -> node == 1 ? "lone" : "z" + node % 2;
-        cluster.join(7).settle();
-        assertTrue(IntStream.of(cluster.map.directory()).anyMatch(node -> node == 1));
-        lose(cluster, "lone");
-        int[] directory = cluster.settle().map.directory();
-        assertEquals(5, IntStream.of(directory).filter(node -> node != 1).count());
-        cluster.down.clear();
-        assertTrue(IntStream.of(cluster.settle().map.directory()).anyMatch(node -> node == 1));
+        lose(cluster.join(7).settle(), "lone");
+        assertEquals(4, directorysLiveMembers(cluster));
+        assertTrue(cluster.map.directoryGroup().isOn(1));
+        assertEquals(5, directorysLiveMembers(cluster.drain(1)));
     }
 
-    /** Zone "lone" has lost node 1, and long afterwards node 8, which had taken its place in the directory. */
-    private static ObedientCluster havingLostAZoneNodeByNode(int protocol) {
+    @Test
+    void anotherDeadVoterIsReplacedMeanwhile() {
         ObedientCluster cluster = new ObedientCluster();
-        cluster.map = cluster.map.withProtocol(protocol);
-        cluster.zones = node -> node == 1 || node == 8 ? "lone" : "z" + node % 2;
+        cluster.zones = node -> node == 1 ? "lone" : "z" + node % 2;
         lose(cluster.join(7).settle(), "lone");
-        cluster.settle().join(1).settle();
-        assertTrue(cluster.map.directoryGroup().isOn(8));
-        // A new coordinator has heard neither.
-        for (int node : new int[] {1, 8}) cluster.down.put(node, Liveness.SUSPECT);
-        lose(cluster.settle(), "lone");
-        return cluster.settle();
+        cluster.down.put(cluster.settle().map.directory()[4], Liveness.DEAD);
+        assertEquals(4, directorysLiveMembers(cluster));
     }
 
     private static long directorysLiveMembers(ObedientCluster cluster) {
@@ -154,12 +144,6 @@ class ZonePlacementTest {
     }
 
     @Test
-    void soIsAZonesLastNode() {
-        assertEquals(5, directorysLiveMembers(havingLostAZoneNodeByNode(LoneDeaths.SINCE_PROTOCOL)));
-    }
-
-    @Test
-    @KnownBug("dead-voter-has-no-spare")
     void aDeadVoterGoesThoughTheOnlySpareIsInAZoneWithTwo() {
         ObedientCluster cluster = new ObedientCluster();
         cluster.zones = node -> "abcaca".substring(node - 1, node);
@@ -167,39 +151,18 @@ class ZonePlacementTest {
         assertEquals(5, directorysLiveMembers(cluster));
         cluster.down.put(5, Liveness.DEAD);
         assertEquals(cluster.settle().map.directory().length, directorysLiveMembers(cluster), "no zone is down");
-    }
-
-    @Test
-    void nodesThatHaveComeBackCountForTheirZoneAgain() {
-        ObedientCluster cluster = havingLostAZoneNodeByNode(LoneDeaths.SINCE_PROTOCOL);
-        cluster.down.clear();
-        assertEquals(LoneDeaths.NONE, cluster.settle().map.loneDeaths());
-        lose(cluster, "lone");
-        assertTrue(directorysLiveMembers(cluster) < 5);
+        assertEquals(List.of("a", "b", "c"), labels(cluster.map.directory(), cluster.zones));
     }
 
     @Test
     void aZoneWhoseNodesAreFoundDeadOneAfterAnotherIsStillWaitedFor() {
         ObedientCluster cluster = inZones(3, 12, 1);
-        cluster.map = cluster.map.withProtocol(LoneDeaths.SINCE_PROTOCOL);
         for (Liveness state : List.of(Liveness.SUSPECT, Liveness.DEAD)) {
             for (int node = 1; node <= 4; node++) {
                 cluster.down.put(node, state);
                 cluster.settle();
             }
         }
-        assertEquals(LoneDeaths.NONE, cluster.map.loneDeaths());
         assertEquals(4, directorysLiveMembers(cluster));
-    }
-
-    @Test
-    void aDeadVoterThatIsDrainedIsReplacedThoughItsZoneIsDown() {
-        ObedientCluster cluster = havingLostAZoneNodeByNode(LoneDeaths.SINCE_PROTOCOL - 1);
-        assertEquals(4, directorysLiveMembers(cluster));
-        List<NodeEntry> nodes = cluster.map.nodes().stream()
-                .map(node -> node.withDraining(node.id() == 8))
-                .toList();
-        cluster.map = cluster.map.withNodes(nodes, cluster.map.highestNode());
-        assertEquals(5, directorysLiveMembers(cluster));
     }
 }

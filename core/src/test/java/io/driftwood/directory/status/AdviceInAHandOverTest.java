@@ -3,20 +3,14 @@ package io.driftwood.directory.status;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.driftwood.directory.DirectorySettings;
+import io.driftwood.directory.MemberReports;
 import io.driftwood.directory.NodeLiveness;
 import io.driftwood.directory.NodeReport;
-import io.driftwood.directory.NodeReport.MemberReport;
-import io.driftwood.raft.MemberStatus;
 import io.driftwood.raft.MemberStatus.Role;
-import io.driftwood.raft.recovery.Outlook;
 import io.driftwood.testing.KnownBug;
-import io.driftwood.wire.Build;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.NodeEntry;
 import io.driftwood.wire.ClusterMap.ShardEntry;
-import io.driftwood.wire.ClusterStatus;
-import io.driftwood.wire.DiskStats;
-import io.driftwood.wire.ProcessStats;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -54,36 +48,6 @@ class AdviceInAHandOverTest {
 
     private NodeReport report(
             int node, Role role, long term, List<Integer> voters, List<Integer> awaited, String problem) {
-        var member = new MemberStatus(
-                1,
-                role,
-                1,
-                term,
-                0,
-                0,
-                voters,
-                voters,
-                9,
-                9,
-                true,
-                false,
-                true,
-                false,
-                awaited,
-                Outlook.NEEDS_NOTHING,
-                problem);
-        return new NodeReport(
-                nodes.get(node - 1),
-                1,
-                0,
-                1,
-                ProcessStats.NONE,
-                DiskStats.NONE,
-                "",
-                List.of(new MemberReport(node, member, ClusterStatus.Member.NO_STATS, 0, 0)),
-                List.of(),
-                NodeReport.Delays.NONE,
-                1,
-                Build.UNKNOWN);
+        return MemberReports.of(nodes.get(node - 1), 1, role, term, voters, awaited, problem);
     }
 }

@@ -1,5 +1,6 @@
 package io.driftwood.simulator.check;
 
+import io.driftwood.directory.Placements;
 import io.driftwood.node.ServerNode;
 import io.driftwood.raft.Group;
 import io.driftwood.raft.MemberStatus;
@@ -11,13 +12,19 @@ import io.driftwood.simulator.world.World;
 import io.driftwood.storage.GroupLog;
 import io.driftwood.storage.Storage;
 import io.driftwood.wire.ClusterMap;
+import io.driftwood.wire.ClusterMap.NodeEntry;
+import io.driftwood.wire.ClusterMap.ShardEntry;
+import io.driftwood.wire.Refs;
 import io.driftwood.wire.Site;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +70,30 @@ public final class DomainCheck {
 
     public DomainCheck(World world) {
         this.world = world;
+    }
+
+    /** R14. No plan turns R13 off for a group, while three domains have members on nodes that are neither drained nor destroyed. */
+    public void mapChanged(ClusterMap before, ClusterMap after, Predicate<NodeEntry> isGone) {
+        if (after.version() != before.version() + 1 || after.cluster() != before.cluster()) return;
+        after.groups().forEach(group -> {
+            ShardEntry former = group.id() == Refs.DIRECTORY ? before.directoryGroup() : before.shard(group.id());
+            if (former == null || Arrays.equals(former.nodes(), group.nodes())) return;
+            List<Site.Level> lost = new ArrayList<>(spreadLevels(Placements.of(former, after), after));
+            lost.removeAll(spreadLevels(Placements.of(group, after), after));
+            for (Site.Level level : lost) {
+                long domains = after.nodes().stream()
+                        .filter(node -> !node.draining() && !isGone.test(node))
+                        .filter(node -> before.groups().anyMatch(any -> any.isOn(node.id())))
+                        .map(node -> node.site().domain(level))
+                        .distinct()
+                        .count();
+                if (domains >= 3)
+                    world.fail(
+                            "a plan gives one domain a majority",
+                            "group " + group.id() + " goes from " + Arrays.toString(former.nodes()) + " to "
+                                    + Arrays.toString(group.nodes()));
+            }
+        });
     }
 
     public Life started(ServerNode node, Site site) {
@@ -162,10 +193,13 @@ public final class DomainCheck {
     }
 
     private static List<Site.Level> spreadLevels(GroupPlacement placement, ClusterMap map) {
-        List<Site> sites = placement.nodes().stream()
+        List<NodeEntry> nodes = placement.nodes().stream()
                 .flatMap(node -> Stream.ofNullable(map.node(node)))
-                .map(ClusterMap.NodeEntry::site)
                 .toList();
+        // The plan of a restore lists each node with no memory and on a host of its own, until it has described itself.
+        if (map.ancestry().isFounding() && nodes.stream().anyMatch(node -> node.memoryLimitBytes() == 0))
+            return List.of();
+        List<Site> sites = nodes.stream().map(NodeEntry::site).toList();
         return Stream.of(Site.Level.values())
                 .filter(level -> {
                     List<String> names =

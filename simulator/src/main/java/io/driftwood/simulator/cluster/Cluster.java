@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -83,6 +84,19 @@ public final class Cluster implements AutoCloseable {
         byAddress.put(machine.host().address(), machine);
         world.after(random.below(10 * World.MS), machine::start);
         return machine;
+    }
+
+    /** Adds a machine in the same zone, rack or host as one that is gone. */
+    public Machine replaceMachine(Machine gone) {
+        Machine added = addMachine();
+        if (domains != null) domains.replace(gone, added);
+        return added;
+    }
+
+    /** R14. Whether the machine is gone with the last of a shared domain, so that the others can't take its members. */
+    public boolean hasLostDomainOf(Machine gone) {
+        SharedDomains shared = domains;
+        return shared != null && machines().stream().noneMatch(other -> shared.areTogether(gone, other));
     }
 
     /** The operator repeats the order to found the cluster until it serves, and never gives it again. A restore needs none. */
@@ -179,7 +193,10 @@ public final class Cluster implements AutoCloseable {
 
     void observe(ServerNode node) {
         if (former.contains(node.map().cluster())) return;
-        if (node.map().version() > map.version()) map = node.map();
+        if (node.map().version() > map.version()) {
+            if (domains != null) domains.check.mapChanged(map, node.map(), this::isGone);
+            map = node.map();
+        }
         DirectoryMember directory = node.directory();
         if (directory == null) return;
         ExpiredPrograms programs = directory.programs();
@@ -195,6 +212,10 @@ public final class Cluster implements AutoCloseable {
             partialCycles = directory.cycles().partial();
             completed(false);
         }
+    }
+
+    private boolean isGone(ClusterMap.NodeEntry node) {
+        return Objects.requireNonNull(byAddress.get(node.address())).isGone();
     }
 
     private boolean isNews(ExpiredPrograms programs) {

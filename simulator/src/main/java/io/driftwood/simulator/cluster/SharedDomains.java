@@ -29,9 +29,21 @@ final class SharedDomains {
         order = random.pick(ORDERS);
     }
 
+    /** Call it before the new machine starts. */
+    void replace(Machine gone, Machine added) {
+        place(added, siteOf(gone).label(level));
+    }
+
+    boolean areTogether(Machine one, Machine other) {
+        return siteOf(one).label(level).equals(siteOf(other).label(level));
+    }
+
     Site siteOf(Machine machine) {
+        return place(machine, String.valueOf(order.charAt(sites.size() % order.length())));
+    }
+
+    private Site place(Machine machine, String label) {
         return sites.computeIfAbsent(machine, _ -> {
-            String label = String.valueOf(order.charAt(sites.size() % order.length()));
             world.log(machine + " is in " + level.word() + " " + label);
             return switch (level) {
                 case ZONE -> new Site(label, "", machine.toString());

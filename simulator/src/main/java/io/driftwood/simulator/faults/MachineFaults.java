@@ -200,7 +200,10 @@ final class MachineFaults {
         awaitsReplacement = true;
         // The directory will not overfill the nodes that are left.
         boolean isCramped = cluster.tuning().memoryLimitBytes() < 1 << 20;
-        if (cluster.machines().size() < 3 || isCramped || random.chance(30)) join();
+        if (cluster.machines().size() < 3 || isCramped || random.chance(30) || cluster.hasLostDomainOf(victim)) {
+            added++;
+            world.log("FAULT: " + cluster.replaceMachine(victim) + " joins");
+        }
         return true;
     }
 
