@@ -1,6 +1,6 @@
 # status-advises-too-soon: for a moment, `status` named `recover --gone` for a shard that was serving
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by** the outside check, at `e7596f0b`, in two ways.
 
@@ -10,6 +10,9 @@
 
 **The other way.** A leader could hear neither of its followers, and a coordinator that was 0.3 s old could not hear it. The advice came 30 ms before the leader stepped down, and programs had gone on confirming their own reads (R2) until then. No node can tell that from a dead leader.
 
-**What is left to try.** Leave out the reports of nodes that the map does not list, or that are terms behind. Give the advice only once the group has been without a leader for some seconds, which would cover both ways.
+**Fix.** A report is left out if a running member in a later term does not list its node. And the coordinator gives no such advice until no member has named a leader for two silences, 2 s in a small cluster, counted from its own start at the earliest.
+A node that surveys the others, when there is no coordinator, has only one look to go by. It leaves out the same reports, but does not wait.
 
-**Tests.** `AdviceInAHandOverTest.norIfAFormerMemberHasRestarted` is expected to fail.
+**Tests.** `AdviceInAHandOverTest.norIfAFormerMemberHasRestarted` and `norUntilNoMemberHasHadALeaderForSomeSeconds`, one for each way.
+
+**Cost.** For a group that is really stuck, the advice comes 2 s later.

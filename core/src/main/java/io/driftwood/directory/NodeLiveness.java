@@ -31,11 +31,18 @@ public final class NodeLiveness implements NodeObservations {
     /** A late heartbeat may follow that of a restart, but not so often. */
     private static final int RETURNS_OF_A_TWIN = 4;
 
+    private static final int LEADERLESS_SILENCES = 2;
+
     private final LongSupplier clockNs;
     private final DirectorySettings settings;
     private final Map<Integer, LastHeartbeat> nodes = new HashMap<>();
     private final Map<Integer, List<MemberReport>> groups = new HashMap<>();
     private final Map<Integer, RequestRate> rates = new HashMap<>();
+
+    /** By group: when a member last said that it had a leader. For any other, that is when this began to listen. */
+    private final Map<Integer, Long> ledAtNs = new HashMap<>();
+
+    private long startedAtNs;
     private long silentAfterNs;
     private boolean massSilence;
 
@@ -90,12 +97,16 @@ public final class NodeLiveness implements NodeObservations {
         NodeLiveness liveness = new NodeLiveness(map, () -> 0, settings);
         for (LastHeartbeat heard : liveness.nodes.values()) heard.atNs -= liveness.silentAfterNs;
         reports.forEach(liveness::record);
+        // It has only this one look to go by.
+        liveness.ledAtNs.clear();
+        liveness.startedAtNs -= LEADERLESS_SILENCES * liveness.silentAfterNs;
         return liveness;
     }
 
     public NodeLiveness(ClusterMap map, LongSupplier clockNs, DirectorySettings settings) {
         this.clockNs = clockNs;
         this.settings = settings;
+        startedAtNs = clockNs.getAsLong();
         track(map);
     }
 
@@ -108,6 +119,8 @@ public final class NodeLiveness implements NodeObservations {
             nodes.put(node.getKey(), node.getValue().copy());
         for (var group : live.groups.entrySet()) groups.put(group.getKey(), List.copyOf(group.getValue()));
         rates.putAll(live.rates);
+        ledAtNs.putAll(live.ledAtNs);
+        startedAtNs = live.startedAtNs;
     }
 
     /** A copy in which time stands still, for another thread to read. */
@@ -158,6 +171,7 @@ public final class NodeLiveness implements NodeObservations {
         for (MemberReport member : report.members()) {
             int group = member.status().group();
             groups.computeIfAbsent(group, _ -> new ArrayList<>()).add(member);
+            if (member.status().leader() != 0) ledAtNs.put(group, heard.atNs);
             if (member.status().role() == Role.LEADER)
                 rates.put(group, rates.getOrDefault(group, RequestRate.UNKNOWN).after(report, member));
         }
@@ -347,6 +361,11 @@ public final class NodeLiveness implements NodeObservations {
         return 0;
     }
 
+    /** Whether it has not been said to have a leader for longer than a hand-over takes, or one that is cut off takes to step down. */
+    public boolean isLongLeaderless(int group) {
+        return clockNs.getAsLong() - ledAtNs.getOrDefault(group, startedAtNs) >= LEADERLESS_SILENCES * silentAfterNs;
+    }
+
     @Override
     public boolean isLeaderless(ShardEntry shard) {
         List<MemberReport> heard = members(shard.id()).stream()
@@ -497,6 +516,12 @@ public final class NodeLiveness implements NodeObservations {
     public long bytes(int shard) {
         MemberReport furthest = mostAdvanced(shard);
         return furthest == null ? 0 : furthest.stats().bytes();
+    }
+
+    @Override
+    public long objects(int shard) {
+        MemberReport furthest = mostAdvanced(shard);
+        return furthest == null ? 0 : furthest.stats().objects();
     }
 
     @Override

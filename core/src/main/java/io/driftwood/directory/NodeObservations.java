@@ -55,6 +55,11 @@ public interface NodeObservations {
     /** What the shard's objects take on one member. */
     long bytes(int shard);
 
+    /** How many objects it has, each of which takes one of its slots. */
+    default long objects(int shard) {
+        return 0;
+    }
+
     /** What the shard's leader has kept up for some time, or 0 if that is not known. */
     default long requestsPerSecond(int shard) {
         return 0;

@@ -86,7 +86,8 @@ final class RoomMonitor {
         RoomFacts.Contents contents = kept == null
                 ? new RoomFacts.Contents(bytes, growth, -1, 0, 0)
                 : new RoomFacts.Contents(bytes, growth, kept.bytes(), kept.recentSlope(), kept.slope());
-        return new RoomFacts.ShardRoom(shard, contents, forecast.hasRefusedWithin(shard.id(), RECENT_NS));
+        return new RoomFacts.ShardRoom(
+                shard, contents, liveness.objects(shard.id()), forecast.hasRefusedWithin(shard.id(), RECENT_NS));
     }
 
     private RoomFacts.NodeRoom nodeRoom(NodeEntry node) {

@@ -68,10 +68,10 @@ final class MemoryShares {
 
     /** It falls at a lower mark than it rose at, or garbage would change the map twice in every cycle. */
     private static Fullness fullness(GroupModel shard) {
-        long room = shard.limitBytes - shard.bytes;
-        if (room <= shard.limitBytes / (shard.fullness == Fullness.FULL ? 16 : 32)) return Fullness.FULL;
-        long eighths = shard.fullness == Fullness.ROOMY ? 2 : 3;
-        return room <= shard.limitBytes / 8 * eighths ? Fullness.CROWDED : Fullness.ROOMY;
+        double room = 1 - shard.fill(shard.limitBytes);
+        if (room <= 1.0 / (shard.fullness == Fullness.FULL ? 16 : 32)) return Fullness.FULL;
+        double eighths = shard.fullness == Fullness.ROOMY ? 2 : 3;
+        return room <= eighths / 8 ? Fullness.CROWDED : Fullness.ROOMY;
     }
 
     /** What the shards could hold between them. */

@@ -218,6 +218,7 @@ final class PlacementModel {
         int epoch;
         int heir;
         long bytes;
+        long objects;
         long tableBytes;
         long requestsPerSecond;
         long limitBytes;
@@ -237,6 +238,11 @@ final class PlacementModel {
 
         NodeModel home() {
             return members.getFirst();
+        }
+
+        /** The part of that limit which it has used, or of its slots, which small objects use up first. */
+        double fill(long limitBytes) {
+            return Math.max(bytes >= limitBytes ? 1 : (double) bytes / limitBytes, (double) objects / Refs.MAX_SLOTS);
         }
 
         boolean votes(NodeModel node) {
@@ -368,6 +374,7 @@ final class PlacementModel {
         group.epoch = entry.epoch();
         group.heir = entry.heir();
         group.bytes = seen.bytes(entry.id());
+        group.objects = seen.objects(entry.id());
         group.tableBytes = seen.tableBytes(entry);
         group.requestsPerSecond = seen.requestsPerSecond(entry.id());
         group.limitBytes = entry.limitBytes();

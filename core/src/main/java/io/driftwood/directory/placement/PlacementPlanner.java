@@ -390,8 +390,8 @@ public final class PlacementPlanner {
     }
 
     /**
-     * How many more shards the heap needs. When all that a node leads are nearing the cap, and it has memory that the
-     * cap leaves unused, every node gets one more: growing together keeps the members even without any copying. A node that missed
+     * How many more shards the heap needs. When all that a node leads are nearing the cap or their last slot, and it has memory that
+     * they leave unused, every node gets one more: growing together keeps the members even without any copying. A node that missed
      * such a round gets just its own.
      *
      * <p>That is put off while a node is away. Shards made then can't keep to trios, so more pairs of nodes would share one, and an
@@ -402,14 +402,15 @@ public final class PlacementPlanner {
         int usable = model.usable.size();
         int perNode = model.shards.size() / usable;
         boolean isAnyAway = model.nodes.stream().anyMatch(node -> node.liveness == Liveness.SUSPECT);
-        long crampedBytes = cap - cap / (isAnyAway ? 8 : 4);
+        double crampedFill = isAnyAway ? 7.0 / 8 : 3.0 / 4;
         for (NodeModel node : model.usable) {
             if (node.homes == 0 || node.homes > perNode) continue;
+            long shareBytes = node.entry.memoryLimitBytes() / node.load();
             boolean cramped = node.shards.stream()
                     .filter(shard -> shard.home() == node)
-                    .allMatch(shard -> shard.bytes >= crampedBytes);
-            if (cramped && node.entry.memoryLimitBytes() / node.load() >= cap + cap / 8)
-                return node.homes < perNode ? 1 : (perNode + 1) * usable - model.shards.size();
+                    .allMatch(shard ->
+                            shard.fill(cap) >= crampedFill && shareBytes >= 9.0 / 8 * shard.bytes / shard.fill(cap));
+            if (cramped) return node.homes < perNode ? 1 : (perNode + 1) * usable - model.shards.size();
         }
         return 0;
     }

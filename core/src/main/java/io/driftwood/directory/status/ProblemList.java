@@ -9,6 +9,7 @@ import io.driftwood.directory.NodeReport;
 import io.driftwood.directory.NodeReport.MemberReport;
 import io.driftwood.directory.ProgramTable;
 import io.driftwood.directory.placement.PlacementPlanner;
+import io.driftwood.raft.MemberStatus;
 import io.driftwood.routing.Detour;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.ShardEntry;
@@ -114,8 +115,7 @@ final class ProblemList {
         TreeSet<Integer> waitingFor = new TreeSet<>();
         boolean stuck = false;
         int voters = group.nodes().length;
-        for (MemberReport member : liveness.members(group.id())) {
-            if (!liveness.isHeard(member.node())) continue;
+        for (MemberReport member : currentMembers(group)) {
             // A replacement votes before the member that it replaces is dropped.
             voters = Math.max(voters, member.status().voters().size());
             waitingFor.addAll(member.status().waitingFor());
@@ -124,10 +124,24 @@ final class ProblemList {
         }
         String start = StatusFormat.capital(StatusFormat.group(group.id())) + " has no leader";
         boolean electing = group.members().stream().filter(ProblemList::isCopy).count() * 2 > voters;
-        if (electing || !stuck) add(start + ".");
+        if (electing || !stuck || !liveness.isLongLeaderless(group.id())) add(start + ".");
         else if (waitingFor.isEmpty())
             add(start + ". If that lasts, see what 'driftwood recover " + group.id() + "' says.");
         else add(start + ", and is waiting for " + StatusFormat.nodes(waitingFor) + "." + aboutAwaited(waitingFor));
+    }
+
+    /** Those that are heard, but for a former member that has restarted and has yet to learn that it is out. */
+    private List<MemberReport> currentMembers(ClusterStatus.Group group) {
+        List<MemberReport> heard = liveness.members(group.id()).stream()
+                .filter(member -> liveness.isHeard(member.node()))
+                .toList();
+        return heard.stream()
+                .filter(member -> heard.stream()
+                        .map(MemberReport::status)
+                        .noneMatch(other -> other.term() > member.status().term()
+                                && other.role() != MemberStatus.Role.RECOVERING
+                                && !other.members().contains(member.node())))
+                .toList();
     }
 
     /** One that is heard here is not gone, though the group's other members may not hear it. */

@@ -55,6 +55,7 @@ public final class RoomDiagnosis {
                     (Finding finding) -> finding.fullInMs == UNKNOWN ? NEVER : finding.fullInMs)
             .thenComparingDouble(finding -> finding.ceiling == null ? 0 : -finding.ceiling.fill());
 
+    private final List<ShardRoom> shards;
     private final Cycles cycles;
     private final long shardCapBytes;
 
@@ -66,6 +67,7 @@ public final class RoomDiagnosis {
     private final double clusterFill;
 
     private RoomDiagnosis(RoomFacts facts) {
+        shards = facts.shards();
         cycles = facts.cycles();
         shardCapBytes = facts.shardCapBytes();
         Map<Integer, Contents> held = new HashMap<>();
@@ -132,6 +134,8 @@ public final class RoomDiagnosis {
 
     private Ceiling nearestCeiling(ShardRoom shard) {
         Ceiling nearest = new Ceiling(null, shardCapBytes, shard.contents());
+        Ceiling slots = Ceiling.ofSlots(shard);
+        if (slots.fill() > nearest.fill()) nearest = slots;
         for (int node : shard.entry().nodes()) {
             Ceiling memory = memories.get(node);
             if (memory != null && memory.fill() > nearest.fill()) nearest = memory;
@@ -195,17 +199,21 @@ public final class RoomDiagnosis {
 
     private Shortage summarize(List<Finding> findings) {
         Finding worst = findings.stream().min(MOST_URGENT).orElseThrow();
-        int[] shards = findings.stream()
+        int[] ids = findings.stream()
                 .mapToInt(finding -> finding.shard.id())
                 .distinct()
                 .sorted()
                 .toArray();
         Ceiling ceiling = worst.ceiling;
         String explanation = ceiling == null
-                ? ShortageText.ofDisks(shards, worst.fullInMs, troubledDisks(findings))
-                : ShortageText.ofMemory(shards, worst.shard.id(), ceiling, worst.fullInMs) + " "
-                        + ShortageText.cause(worst.cause, ceiling, cycles, clusterFill);
-        return new Shortage(worst.cause, shards, worst.fullInMs, explanation);
+                ? ShortageText.ofDisks(ids, worst.fullInMs, troubledDisks(findings))
+                : ShortageText.ofMemory(ids, worst.shard.id(), ceiling, worst.fullInMs) + " "
+                        + ShortageText.cause(worst.cause, ceiling, cycles, clusterFill, hasEveryShard(ceiling.node()));
+        return new Shortage(worst.cause, ids, worst.fullInMs, explanation);
+    }
+
+    private boolean hasEveryShard(@Nullable NodeRoom node) {
+        return node != null && shards.stream().allMatch(shard -> shard.entry().isOn(node.id()));
     }
 
     private int[] troubledDisks(List<Finding> findings) {

@@ -32,7 +32,7 @@ public record RoomFacts(List<ShardRoom> shards, List<NodeRoom> nodes, long shard
         }
     }
 
-    public record ShardRoom(ShardEntry entry, Contents contents, boolean isRefusing) {}
+    public record ShardRoom(ShardEntry entry, Contents contents, long objects, boolean isRefusing) {}
 
     /**
      * @param isStaying false if it is dead or draining

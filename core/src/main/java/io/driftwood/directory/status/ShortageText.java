@@ -2,10 +2,12 @@ package io.driftwood.directory.status;
 
 import io.driftwood.directory.status.RoomFacts.Cycles;
 import io.driftwood.directory.status.RoomFacts.NodeRoom;
+import io.driftwood.wire.Refs;
 import io.driftwood.wire.Shortage;
 import io.driftwood.wire.Shortage.Cause;
+import java.util.Locale;
 
-/** The words for a {@link RoomDiagnosis}. Only live data that fills the whole cluster earns the advice to add nodes. */
+/** The words for a {@link RoomDiagnosis}. Only live data that fills the whole cluster, or a node that every shard needs, earns the advice to add nodes. */
 final class ShortageText {
     /** A measurement that is older than this is given with its age. */
     private static final long FRESH_MS = 10_000;
@@ -17,14 +19,17 @@ final class ShortageText {
         NodeRoom node = ceiling.node();
         String state = "Room is short on " + StatusFormat.list("shard", shards) + ". "
                 + (node == null ? "Shard " + first : "Node " + node.id()) + " holds " + percent(ceiling.fill())
-                + " of the " + StatusFormat.bytes(ceiling.limitBytes())
+                + " of the "
+                + (ceiling.isOfSlots()
+                        ? String.format(Locale.ROOT, "%,d objects", Refs.MAX_SLOTS)
+                        : StatusFormat.bytes(ceiling.limitBytes()))
                 + (node == null ? " that one shard may" : " that it can");
         if (fullInMs == Shortage.UNKNOWN) return state + ".";
         if (fullInMs == 0) return state + ", and allocations are being refused.";
         return state + ", and at this rate will be full in " + roughly(fullInMs) + ".";
     }
 
-    static String cause(Cause cause, Ceiling ceiling, Cycles cycles, double clusterFill) {
+    static String cause(Cause cause, Ceiling ceiling, Cycles cycles, double clusterFill, boolean hasEveryShard) {
         String cluster = "the cluster's is " + percent(clusterFill) + " of what its nodes could hold";
         return switch (cause) {
             case LIVE_DATA ->
@@ -33,7 +38,9 @@ final class ShortageText {
             case FULL_SHARD ->
                 "The cause is a full " + (ceiling.node() == null ? "shard" : "node") + ", not a full cluster: "
                         + live(ceiling, cycles) + ", but " + cluster
-                        + ". Drop references, or put objects on other shards; more nodes are not needed."
+                        + (hasEveryShard
+                                ? ". Every shard has a member there. Drop references, or if none is being moved, give its zone another node."
+                                : ". Drop references, or put objects on other shards; more nodes are not needed.")
                         + waitForDropped(cycles);
             case SLOW_CYCLE ->
                 "The cause is a slow cycle: " + slowness(cycles) + ", and garbage that spans shards waits for it; "

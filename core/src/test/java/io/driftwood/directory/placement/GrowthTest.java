@@ -4,6 +4,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.directory.NodeObservations.Liveness;
+import io.driftwood.wire.Fullness;
+import io.driftwood.wire.Refs;
 import org.junit.jupiter.api.Test;
 
 /** When shards that near their cap bring more shards. */
@@ -47,5 +49,16 @@ class GrowthTest {
     private int shardsWhenFilledTo(int percent) {
         for (int shard = 1; shard <= NODES; shard++) cluster.bytes.put(shard, CAP_BYTES * percent / 100);
         return cluster.settle().map.shards().size();
+    }
+
+    @Test
+    void shardsWithNoFreeSlotAreFullAndAreGivenCompany() {
+        ObedientCluster small = new ObedientCluster().join(3).settle();
+        for (int shard = 1; shard <= 3; shard++) {
+            small.bytes.put(shard, 24L * Refs.MAX_SLOTS);
+            small.objects.put(shard, (long) Refs.MAX_SLOTS);
+        }
+        assertEquals(6, small.settle().map.shards().size());
+        assertEquals(Fullness.FULL, small.map.shards().getFirst().fullness());
     }
 }

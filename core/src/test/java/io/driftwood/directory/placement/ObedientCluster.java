@@ -33,6 +33,7 @@ final class ObedientCluster implements NodeObservations {
     final Map<Integer, Liveness> down = new HashMap<>();
     final Set<Integer> restarted = new HashSet<>();
     final Map<Integer, Long> bytes = new HashMap<>();
+    final Map<Integer, Long> objects = new HashMap<>();
     final Map<Integer, Long> rates = new HashMap<>();
 
     /** By node. Nothing is known of the others' disks. */
@@ -186,6 +187,11 @@ final class ObedientCluster implements NodeObservations {
     @Override
     public boolean hasRefused(int node, int group) {
         return refusing.contains(node) && bytes(group) > 0;
+    }
+
+    @Override
+    public long objects(int shard) {
+        return objects.getOrDefault(shard, 0L);
     }
 
     @Override

@@ -7,7 +7,6 @@ import io.driftwood.directory.MemberReports;
 import io.driftwood.directory.NodeLiveness;
 import io.driftwood.directory.NodeReport;
 import io.driftwood.raft.MemberStatus.Role;
-import io.driftwood.testing.KnownBug;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.NodeEntry;
 import io.driftwood.wire.ClusterMap.ShardEntry;
@@ -22,6 +21,8 @@ class AdviceInAHandOverTest {
     private final List<NodeEntry> nodes = IntStream.rangeClosed(1, 4)
             .mapToObj(id -> new NodeEntry(id, "n" + id, "h" + id))
             .toList();
+    private final ShardEntry shard = new ShardEntry(1, new int[] {1, 2, 3}, true, 1 << 30);
+    private final ClusterMap map = new ClusterMap(1, 1, nodes, shard.nodes(), List.of(shard), 1);
     private final NodeReport giver = report(1, Role.FOLLOWER, 12, VOTERS, List.of(), "");
     private final NodeReport taker = report(2, Role.FOLLOWER, 12, VOTERS, List.of(), "");
 
@@ -31,16 +32,30 @@ class AdviceInAHandOverTest {
     }
 
     @Test
-    @KnownBug("status-advises-too-soon")
     void norIfAFormerMemberHasRestarted() {
         NodeReport former = report(4, Role.RECOVERING, 8, List.of(1, 2, 3, 4), VOTERS, "it waits for the others");
         assertEquals(List.of(), advice(List.of(giver, taker, former)));
     }
 
+    /** Node 3 may still lead, unheard, until it finds that it has no majority. */
+    @Test
+    void norUntilNoMemberHasHadALeaderForSomeSeconds() {
+        long[] nowNs = {0};
+        var liveness = new NodeLiveness(map, () -> nowNs[0], DirectorySettings.DEFAULT);
+        for (int tenths = 0; tenths < 50; tenths++, nowNs[0] += 100_000_000) {
+            for (int node = 1; node <= 2; node++)
+                liveness.record(report(node, Role.RECOVERING, 12, VOTERS, List.of(3), "it waits for the others"));
+            if (tenths < 15) assertEquals(List.of(), advice(liveness));
+        }
+        assertEquals(1, advice(liveness).size());
+    }
+
     private List<String> advice(List<NodeReport> reports) {
-        var shard = new ShardEntry(1, new int[] {1, 2, 3}, true, 1 << 30);
-        var map = new ClusterMap(1, 1, nodes, shard.nodes(), List.of(shard), 1);
-        return new StatusBuilder(map, NodeLiveness.of(map, reports, DirectorySettings.DEFAULT))
+        return advice(NodeLiveness.of(map, reports, DirectorySettings.DEFAULT));
+    }
+
+    private List<String> advice(NodeLiveness liveness) {
+        return new StatusBuilder(map, liveness)
                 .bySurvey(1).problems().stream()
                         .filter(problem -> problem.startsWith("Shard 1") && problem.contains("driftwood recover"))
                         .toList();

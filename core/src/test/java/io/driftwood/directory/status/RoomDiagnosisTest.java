@@ -2,6 +2,7 @@ package io.driftwood.directory.status;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.directory.status.RoomFacts.Contents;
@@ -10,6 +11,7 @@ import io.driftwood.directory.status.RoomFacts.NodeRoom;
 import io.driftwood.directory.status.RoomFacts.ShardRoom;
 import io.driftwood.wire.ClusterMap.ShardEntry;
 import io.driftwood.wire.DiskStats;
+import io.driftwood.wire.Refs;
 import io.driftwood.wire.Shortage;
 import io.driftwood.wire.Shortage.Cause;
 import java.util.ArrayList;
@@ -24,6 +26,7 @@ class RoomDiagnosisTest {
     private Cycles cycles = new Cycles(100, 0, 0, NOBODY, NOBODY);
     private long capBytes = 1000;
     private long bytes;
+    private long objects;
     private double growth;
     private long live;
     private double liveGrowth;
@@ -48,7 +51,8 @@ class RoomDiagnosisTest {
     void nodesWhoseMemoryIsNotYetInUseAreNotAskedForAgain() {
         holding(97, 97);
         for (int id = 4; id <= 6; id++) nodes.add(node(id, 300));
-        only(Cause.FULL_SHARD);
+        String said = only(Cause.FULL_SHARD).explanation();
+        assertFalse(said.contains("put objects on other shards"), "there are none");
     }
 
     @Test
@@ -65,6 +69,17 @@ class RoomDiagnosisTest {
         assertEquals(List.of(), diagnose());
         capBytes = 51;
         only(Cause.FULL_SHARD);
+    }
+
+    @Test
+    void norDoThoseWithNoFreeSlot() {
+        holding(50, 50);
+        objects = Refs.MAX_SLOTS;
+        isRefusing = true;
+        String said = only(Cause.FULL_SHARD).explanation();
+        assertTrue(
+                said.contains("100% of the 67,108,864 objects that one shard may, and allocations are being refused"),
+                said);
     }
 
     @Test
@@ -142,7 +157,8 @@ class RoomDiagnosisTest {
         List<ShardRoom> shards = new ArrayList<>();
         for (int id = 1; id <= 3; id++) {
             ShardEntry entry = new ShardEntry(id, new int[] {1, 2, 3}, true, bytes);
-            shards.add(new ShardRoom(entry, new Contents(bytes, growth, live, liveGrowth, liveGrowth), isRefusing));
+            shards.add(new ShardRoom(
+                    entry, new Contents(bytes, growth, live, liveGrowth, liveGrowth), objects, isRefusing));
         }
         return RoomDiagnosis.of(new RoomFacts(shards, nodes, capBytes, cycles));
     }
