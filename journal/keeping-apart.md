@@ -1,6 +1,6 @@
 # Two replicas apart, rather than three with two together
 
-**Decision.** Where the cluster has three zones, racks or hosts, no plan gives one of them a majority of a group (R14, `Spread`). A group that can't be repaired otherwise goes on with two members. R13, messages and files are as they were.
+**Decision.** Where the cluster has three zones, racks or hosts, no plan gives one of them a majority of a group (R15, `Separation`). A group that can't be repaired otherwise goes on with two members. R13, messages and files are as they were.
 
 ## The problem
 

@@ -10,7 +10,7 @@ But the directory kept it, and no node became ready again. Nothing was lost.
 **Cause.** The only spare was in a, which would then have had three voters of five. `PlacementPlanner.bestStopgap` refuses that while the dead node's zone has any other node, since it takes the zone for down. Here that other node was up.
 It is what [long-dead-node-counts-for-its-zone](long-dead-node-counts-for-its-zone.md) left.
 
-**Fix.** When no node may take a dead or draining voter's place (R14), the directory does without it, provided that the rest are still in three domains. It then shrinks to one voter in each.
+**Fix.** When no node may take a dead or draining voter's place (R15), the directory does without it, provided that the rest are still in three domains. It then shrinks to one voter in each.
 The last voter of a third domain stays, since it may come back and [make up for the loss of another](repair-puts-majority-on-one-host.md).
 
 **Test.** `ZonePlacementTest.aDeadVoterGoesThoughTheOnlySpareIsInAZoneWithTwo` fails without the fix.

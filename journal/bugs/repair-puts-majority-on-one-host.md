@@ -21,13 +21,13 @@
 | a restore or a salvage | let programs in before the planner had moved anything. A restore's plan knows no sites |
 | `safe-to-stop` | counted a majority in one domain, which confirms nothing |
 
-**Fix.** [One rule](../keeping-apart.md), R14, which every choice of a node goes through (`Spread`). A founding opens only once its groups are apart, or the map has stood still for five minutes. A restore's plan takes the addresses' machines in turn.
+**Fix.** [One rule](../keeping-apart.md), R15, which every choice of a node goes through (`Separation`). A founding opens only once its groups are apart, or the map has stood still for five minutes. A restore's plan takes the addresses' machines in turn.
 `safe-to-stop` also asks for two domains, and `status` says in which to add a node.
 
 **What is left.** With one domain away past the grace period and a second lost for good, `recover --gone` is enough only if the directory has five members, and the first had just one of them. Otherwise the directory has dropped its absent voters (R9),
 and it is [last-of-directory-needs-salvage](last-of-directory-needs-salvage.md). That salvage loses no shard's write. So does one after a domain is lost in the moment when a group has four voters, two of them there, though it can't prove that.
 
-**Tests.** `SpreadTest` checks every plan of each case above, and of random histories, for zones, racks and hosts. `LostDomainTest` has the first scene, and allows no salvage. `RestoreOnSharedDomainsTest` and `StopChecksTest` have the last two rows.
+**Tests.** `SeparationTest` checks every plan of each case above, and of random histories, for zones, racks and hosts. `LostDomainTest` has the first scene, and allows no salvage. `RestoreOnSharedDomainsTest` and `StopChecksTest` have the last two rows.
 The simulator compares each map with the one before, which catches the planted `repair-crowds-a-domain`.
 
 Tests that asked for the old repair now ask for its absence: three in `ZonePlacementTest`, and one in `ZoneOutageTest`, which also no longer excuses any shard for a majority in one zone. Those of the record of lone deaths went with it.

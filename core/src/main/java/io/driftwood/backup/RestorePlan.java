@@ -27,7 +27,7 @@ import java.util.stream.IntStream;
 public record RestorePlan(Manifest manifest, FoundingPlan founding) {
     /**
      * Deals the shards out, the largest first, to each three nodes in turn. The planner moves members if their sites or memory call for it, and the
-     * cluster opens only once it has spread them (R14).
+     * cluster opens only once it has spread them (R15).
      *
      * @throws IllegalArgumentException if no cluster can be made so
      */

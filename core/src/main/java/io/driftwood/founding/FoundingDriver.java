@@ -37,7 +37,7 @@ public final class FoundingDriver {
         /** H10: commits a map that says how much is held. */
         void count(Hold hold, Runnable done);
 
-        /** R14. Whether some group has, or may have, a majority in one domain, and the planner has yet to end that. */
+        /** R15. Whether some group has, or may have, a majority in one domain, and the planner has yet to end that. */
         boolean isSpreading();
 
         /** Commits a map whose founding has ended. */

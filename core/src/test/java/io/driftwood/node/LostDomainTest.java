@@ -22,7 +22,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** R14. Six nodes are in three domains, and one of those is lost for good. `recover --gone` is all that it takes. */
+/** R15. Six nodes are in three domains, and one of those is lost for good. `recover --gone` is all that it takes. */
 class LostDomainTest {
     private final TestCluster cluster = new TestCluster(1);
     private Site.Level level = Site.Level.HOST;

@@ -8,7 +8,7 @@ import java.util.Objects;
 import java.util.OptionalInt;
 
 /**
- * R14. Finds a voter on its way out that gives its zone, rack or host two votes of three, as when a move within it overlaps a repair.
+ * R15. Finds a voter on its way out that gives its zone, rack or host two votes of three, as when a move within it overlaps a repair.
  * That domain confirms nothing alone (R13), but to lose it would take a salvage, so the voter is better dropped.
  *
  * <p>A group that is spreading from two domains to three looks just the same, and needs its third voter. Only the voters that it had

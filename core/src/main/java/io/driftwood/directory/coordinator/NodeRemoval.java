@@ -279,7 +279,7 @@ public final class NodeRemoval {
                         "has a leader, but no node with room for a new member. Start another, away from its other members.");
     }
 
-    /** R14. The planner is not to wait for their zones, racks or hosts. */
+    /** R15. The planner is not to wait for their zones, racks or hosts. */
     private ClusterMap drainingGone(ClusterMap listed) {
         return listed.withEachNode(node -> gone.contains(node.id()) ? node.withDraining(true) : node);
     }

@@ -64,7 +64,7 @@ final class Balancer {
     /** The best place for the member that shares less with the others. To end a domain's majority is worth a node's slack. */
     static @Nullable NodeModel furtherApart(PlacementModel model, GroupModel group, NodeModel member) {
         Targets targets = new Targets(model, group, member);
-        boolean isCrowded = model.spread.isCrowded(group);
+        boolean isCrowded = model.separation.isCrowded(group);
         NodeModel target =
                 targets.bestEver(node -> node.isWorthTrying(group) && (isCrowded || targets.leavesSlack(node)));
         return target != null && group.sharing(target, member) < group.sharing(member, member) ? target : null;
@@ -108,7 +108,7 @@ final class Balancer {
             if (relief(from) <= cost(node)) continue;
             for (GroupModel shard : from.shards) {
                 MemberMove move = new MemberMove(shard, from, node);
-                if (move.isPossible(model.spread)) moves.add(move);
+                if (move.isPossible(model.separation)) moves.add(move);
             }
         }
         moves.sort(Comparator.<MemberMove>comparingDouble(move -> -relief(move.from()))

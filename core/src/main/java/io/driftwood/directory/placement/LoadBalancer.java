@@ -81,8 +81,8 @@ final class LoadBalancer {
                             new MemberMove(cold, idle, busy),
                             Math.max(most - shift, least + shift));
                     if (exchange.peak <= (1 - MIN_GAIN) * most
-                            && exchange.hot.isPossible(model.spread)
-                            && exchange.cold.isPossible(model.spread)) found.add(exchange);
+                            && exchange.hot.isPossible(model.separation)
+                            && exchange.cold.isPossible(model.separation)) found.add(exchange);
                 }
             }
         }

@@ -9,12 +9,12 @@ record MemberMove(GroupModel shard, NodeModel from, NodeModel to) {
     static final double MAX_FILL_GAP = 0.25;
 
     /** Whether it can start now, and leaves the shard as widely spread. */
-    boolean isPossible(Spread spread) {
+    boolean isPossible(Separation separation) {
         return !shard.members.contains(to)
                 && shard.isAtRest()
                 && to.canTake(shard)
                 && shard.sharing(to, from) <= shard.sharing(from, from)
-                && spread.admits(shard, from).test(to);
+                && separation.admits(shard, from).test(to);
     }
 
     /** How much nearer it brings the nodes to trios, each of which holds the same shards. */

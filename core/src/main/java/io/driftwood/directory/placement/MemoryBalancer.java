@@ -69,7 +69,7 @@ final class MemoryBalancer {
                 for (NodeModel from : List.copyOf(shard.members)) {
                     MemberMove move = new MemberMove(shard, from, to);
                     if (!gauge.hasTrials()) return best;
-                    if (from.load() == 1 || !move.isPossible(model.spread)) continue;
+                    if (from.load() == 1 || !move.isPossible(model.separation)) continue;
                     long after = gauge.bytesAfter(move);
                     if (after <= capacityBytes) continue;
                     best = move;
@@ -85,7 +85,7 @@ final class MemoryBalancer {
     private boolean addShard(List<NodeModel> idlestFirst, List<NodeModel> idle) {
         int maxShards = MAX_SHARDS_FACTOR * model.shardsPerNode(settings) * model.usable.size();
         if (idle.isEmpty() || model.shards.size() >= maxShards || !model.hasShardIds()) return false;
-        if (model.spread.places(model.usable) < REPLICATION_FACTOR) return false;
+        if (model.separation.places(model.usable) < REPLICATION_FACTOR) return false;
         model.fill(model.newShard(idle.getFirst()), Comparator.comparingInt(idlestFirst::indexOf));
         return true;
     }
@@ -135,7 +135,7 @@ final class MemoryBalancer {
     private List<MemberMove> spreadingMoves(NodeModel from, NodeModel to) {
         return from.shards.stream()
                 .map(shard -> new MemberMove(shard, from, to))
-                .filter(move -> move.isPossible(model.spread) && move.narrowsGap())
+                .filter(move -> move.isPossible(model.separation) && move.narrowsGap())
                 .sorted(Comparator.<MemberMove, Boolean>comparing(move -> !sharesLead(move))
                         .thenComparingLong(move -> -move.shard().bytes))
                 .toList();

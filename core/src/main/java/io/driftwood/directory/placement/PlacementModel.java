@@ -321,7 +321,7 @@ final class PlacementModel {
     final NodeObservations seen;
     private final Map<Integer, NodeModel> byId = new HashMap<>();
     final ClusterMap base;
-    final Spread spread;
+    final Separation separation;
     final long heapBytes;
     long usableBytes;
     private int highestShard;
@@ -354,7 +354,7 @@ final class PlacementModel {
         directory = load(map.directoryGroup());
         for (ShardEntry entry : map.shards()) shards.add(load(entry));
         heapBytes = NodeModel.bytesOf(shards);
-        spread = new Spread(nodes, directory, seen);
+        separation = new Separation(nodes, directory, seen);
     }
 
     private static void noteLabels(NodeModel node, Map<String, String> labelsOfHosts) {
@@ -491,11 +491,11 @@ final class PlacementModel {
 
     /**
      * Gives a new shard the rest of its members, each as far from the others as can be, and then the first in that order. It must have
-     * two, and gets a third only where R14 allows.
+     * two, and gets a third only where R15 allows.
      */
     void fill(GroupModel shard, Comparator<NodeModel> order) {
         while (shard.members.size() < REPLICATION_FACTOR) {
-            Predicate<NodeModel> admitted = spread.admits(shard, null);
+            Predicate<NodeModel> admitted = separation.admits(shard, null);
             NodeModel next = usable.stream()
                     .filter(node -> !shard.members.contains(node))
                     .min(Comparator.<NodeModel, Boolean>comparing(node -> !admitted.test(node))

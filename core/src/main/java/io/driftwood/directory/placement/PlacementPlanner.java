@@ -113,9 +113,9 @@ public final class PlacementPlanner {
         return targets.nodes().anyMatch(targets::hasRoom) || roomFor(model, group, leaving) != null;
     }
 
-    /** The member's own domain, at the largest level at which R14 rules out some node. */
+    /** The member's own domain, at the largest level at which R15 rules out some node. */
     private static String lacking(PlacementModel model, GroupModel shard, NodeModel leaving) {
-        for (Site.Level level : model.spread.levels()) {
+        for (Site.Level level : model.separation.levels()) {
             Set<FailureDomain> taken = shard.members.stream()
                     .filter(member -> member != leaving)
                     .map(member -> member.domain(level))
@@ -140,7 +140,7 @@ public final class PlacementPlanner {
     public static boolean canSpreadFurther(ClusterMap map, NodeObservations seen) {
         PlacementModel model = new PlacementModel(map, seen);
         return Stream.concat(Stream.of(model.directory), model.shards.stream())
-                .filter(group -> model.spread.isCrowded(group) && first(group, NodeModel::isLeaving) == null)
+                .filter(group -> model.separation.isCrowded(group) && first(group, NodeModel::isLeaving) == null)
                 .anyMatch(group ->
                         group.members.stream().anyMatch(member -> Balancer.furtherApart(model, group, member) != null));
     }
@@ -317,7 +317,7 @@ public final class PlacementPlanner {
         stuck.stream()
                 .filter(member ->
                         new Targets(model, directory, member).nodes().findAny().isEmpty())
-                .filter(member -> model.spread.canDoWithout(directory, member))
+                .filter(member -> model.separation.canDoWithout(directory, member))
                 .findFirst()
                 .ifPresent(member -> model.remove(directory, member));
     }
@@ -325,7 +325,7 @@ public final class PlacementPlanner {
     /** Three members in three domains outlive any one of them, and five don't if three must share one. */
     private boolean suitsFullDirectory() {
         return model.usable.size() >= DIRECTORY_MEMBERS
-                && model.spread.levels().stream().allMatch(level -> directoryPlaces(level) >= DIRECTORY_MEMBERS);
+                && model.separation.levels().stream().allMatch(level -> directoryPlaces(level) >= DIRECTORY_MEMBERS);
     }
 
     private long directoryPlaces(Site.Level level) {
@@ -343,7 +343,8 @@ public final class PlacementPlanner {
         int size = directory.members.size();
         int wanted = suitsFullDirectory() ? DIRECTORY_MEMBERS : REPLICATION_FACTOR;
         // The data that a cluster is founded on may list more members than a group should have.
-        if (size > DIRECTORY_MEMBERS || (size > wanted && model.spread.needsOneDomain(directory))) shrink(directory);
+        if (size > DIRECTORY_MEMBERS || (size > wanted && model.separation.needsOneDomain(directory)))
+            shrink(directory);
         if (size >= wanted) return;
         new Targets(model, directory, null)
                 .nodes()
@@ -354,7 +355,7 @@ public final class PlacementPlanner {
     /** Takes out the member that shares the most with the others. */
     private void shrink(GroupModel group) {
         group.members.reversed().stream()
-                .filter(member -> model.spread.canDoWithout(group, member))
+                .filter(member -> model.separation.canDoWithout(group, member))
                 .max(Comparator.comparingInt(member -> group.sharing(member, member)))
                 .ifPresent(member -> model.remove(group, member));
     }
@@ -373,9 +374,9 @@ public final class PlacementPlanner {
     /** Returns whether the cluster now has all the shards that it should. */
     private boolean placeNewShards() {
         int usable = model.usable.size();
-        int places = model.spread.places(model.usable);
+        int places = model.separation.places(model.usable);
         if (usable < REPLICATION_FACTOR || places < 2) return true;
-        // R14. While a third domain is away, a shard is made only if the heap needs it, and begins with two members.
+        // R15. While a third domain is away, a shard is made only if the heap needs it, and begins with two members.
         int wanted =
                 Math.max(places < REPLICATION_FACTOR ? 0 : usable * shardsPerNode, model.shards.size() + outgrown());
         int fairLoad = Math.ceilDiv(wanted * REPLICATION_FACTOR, usable);

@@ -32,14 +32,14 @@ final class Targets {
         this.model = model;
         this.group = group;
         this.replaced = replaced;
-        admitted = model.spread.admits(group, replaced);
+        admitted = model.separation.admits(group, replaced);
         double meanFill = (double) REPLICATION_FACTOR * model.heapBytes / Math.max(1, model.usableBytes);
         double fill = Math.max(MAX_REPAIR_FILL, meanFill + MAX_FILL_OVER_MEAN);
         for (NodeModel member : group.members) if (member != replaced) fill = Math.max(fill, member.fill(0));
         maxFill = Math.min(1, fill);
     }
 
-    /** The usable nodes that have no member, and keep the group spread (R14). */
+    /** The usable nodes that have no member, and keep the group spread (R15). */
     Stream<NodeModel> nodes() {
         return model.usable.stream().filter(this::admits);
     }

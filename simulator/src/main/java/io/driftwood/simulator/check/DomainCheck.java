@@ -72,7 +72,7 @@ public final class DomainCheck {
         this.world = world;
     }
 
-    /** R14. No plan turns R13 off for a group, while three domains have members on nodes that are neither drained nor destroyed. */
+    /** R15. No plan turns R13 off for a group, while three domains have members on nodes that are neither drained nor destroyed. */
     public void mapChanged(ClusterMap before, ClusterMap after, Predicate<NodeEntry> isGone) {
         if (after.version() != before.version() + 1 || after.cluster() != before.cluster()) return;
         after.groups().forEach(group -> {

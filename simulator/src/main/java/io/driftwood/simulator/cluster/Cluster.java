@@ -93,7 +93,7 @@ public final class Cluster implements AutoCloseable {
         return added;
     }
 
-    /** R14. Whether the machine is gone with the last of a shared domain, so that the others can't take its members. */
+    /** R15. Whether the machine is gone with the last of a shared domain, so that the others can't take its members. */
     public boolean hasLostDomainOf(Machine gone) {
         SharedDomains shared = domains;
         return shared != null && machines().stream().noneMatch(other -> shared.areTogether(gone, other));

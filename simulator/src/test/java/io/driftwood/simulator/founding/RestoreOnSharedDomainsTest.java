@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** R14. The plan of a restore does not know which nodes share a zone, a rack or a host. */
+/** R15. The plan of a restore does not know which nodes share a zone, a rack or a host. */
 @Slow
 class RestoreOnSharedDomainsTest extends RestoreCase {
     @ParameterizedTest

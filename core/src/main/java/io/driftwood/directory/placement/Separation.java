@@ -18,16 +18,16 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * R14. Where the cluster has three zones, racks or hosts, no step of a plan gives one of them a majority of a group. That domain could
+ * R15. Where the cluster has three zones, racks or hosts, no step of a plan gives one of them a majority of a group. That domain could
  * confirm writes alone (R13), and its loss would lose them. So a third copy there is worse than none, and the group goes on with two.
  *
  * <p>A domain that is down still counts, however long for. Only an operator ends that, by draining its nodes or calling them gone.
  */
-final class Spread {
+final class Separation {
     /** Those at which the cluster has three domains, from the largest. */
     private final List<Level> levels;
 
-    Spread(List<NodeModel> nodes, GroupModel directory, NodeObservations seen) {
+    Separation(List<NodeModel> nodes, GroupModel directory, NodeObservations seen) {
         List<NodeModel> counted = nodes.stream()
                 .filter(node -> !node.entry.draining() && !seen.isGone(node.id()))
                 .filter(node -> node.liveness != Liveness.DEAD || node.load() > 0 || directory.members.contains(node))

@@ -19,16 +19,16 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** R14. Nodes 1, 4, 7 and so on are in domain d1, nodes 2 and 5 in d2, and nodes 3 and 6 in d0. Every plan is checked. */
+/** R15. Nodes 1, 4, 7 and so on are in domain d1, nodes 2 and 5 in d2, and nodes 3 and 6 in d0. Every plan is checked. */
 @ParameterizedClass
 @EnumSource(Site.Level.class)
-class SpreadTest {
+class SeparationTest {
     private static final long MB = 1 << 20;
 
     private final Site.Level level;
     private IntFunction<String> domains = node -> "d" + node % 3;
 
-    SpreadTest(Site.Level level) {
+    SeparationTest(Site.Level level) {
         this.level = level;
     }
 
