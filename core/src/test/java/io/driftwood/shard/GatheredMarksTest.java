@@ -76,6 +76,16 @@ class GatheredMarksTest {
     }
 
     @Test
+    void aDeadReferenceKeepsNothingThatHasItsSlot() {
+        long garbage = rig.allocate(Rig.REMOTE);
+        beginCycle();
+        gather(1, Refs.of(Rig.SHARD, Refs.slot(garbage), Refs.generation(garbage) + 1));
+        assertEquals(List.of(MessageType.MARK_ACK), answers());
+        rig.trace(1);
+        assertEquals(List.of(), rig.acknowledgeMarks());
+    }
+
+    @Test
     void thoseThatAreLoggedBehindTraceAreNotAcknowledged() {
         beginCycle();
         rig.leader.gcCommandHandler().command(new GcCommand.Trace(1, ExpiredPrograms.NONE), _ -> {});

@@ -5,6 +5,7 @@ import io.driftwood.gc.GcLog;
 import io.driftwood.gc.GcLogRecord;
 import io.driftwood.gc.Phase;
 import io.driftwood.gc.SatbBarrier;
+import io.driftwood.heap.Heap;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
@@ -25,11 +26,13 @@ public final class Gatherer {
     /** Of the queue's bound. What they take is no room for wide writes (G9), and a full queue loses the cycle (G7). */
     private static final double MAX_FULLNESS = 0.125;
 
+    private final Heap heap;
     private final CycleState state;
     private final GcLog log;
     private int unappliedRefs;
 
-    Gatherer(CycleState state, GcLog log) {
+    Gatherer(Heap heap, CycleState state, GcLog log) {
+        this.heap = heap;
         this.state = state;
         this.log = log;
     }
@@ -43,7 +46,8 @@ public final class Gatherer {
         Writer record = GcLogRecord.GATHERED.begin(log, Long.BYTES * (1 + refs.length));
         if (record == null) return true;
         record.i64(marks.cycle());
-        for (long ref : refs) record.i64(ref);
+        // The barrier marks by slot, and after a loss a dead reference's slot may be another object's.
+        for (long ref : refs) if (!heap.isLocal(ref) || heap.contains(ref)) record.i64(ref);
         log.endRecord();
         unappliedRefs += refs.length;
         log.afterApply(() -> {

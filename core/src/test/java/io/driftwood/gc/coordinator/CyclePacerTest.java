@@ -56,6 +56,34 @@ class CyclePacerTest {
         assertTrue(shard.most < PacedShard.LIMIT, shard.most + " bytes");
     }
 
+    /** Ten million live objects of 30 bytes, cycles of 10 s, and 200 new objects of 100 KB a second, which soon die. */
+    @Test
+    void aFewLargeObjectsAmongManySmallOnesNeverFillTheShard() {
+        long limit = 1000_000_000;
+        long live = 10_000_000;
+        CyclePacer pacer = new CyclePacer(CollectorSettings.DEFAULT);
+        long allocated = 0;
+        long large = 0;
+        long largeAtStart = 0;
+        long endsAtMs = -1;
+        for (long nowMs = 0; nowMs < 300_000; nowMs += 5) {
+            if (nowMs >= 30_000) {
+                allocated++;
+                large++;
+            }
+            if (nowMs == endsAtMs) large -= largeAtStart;
+            long bytes = 30 * live + 100_000 * large;
+            assertTrue(bytes < limit, "full after " + nowMs + " ms");
+            var status = new ShardGcStatus(1, 1, 1, Phase.SWEPT, 0, true, 0, live + large, bytes, allocated, limit, 0);
+            if (nowMs == endsAtMs) pacer.ended(List.of(status), 0, 0, nowMs * MS);
+            if (nowMs < endsAtMs || !pacer.isDue(List.of(status), nowMs * MS)) continue;
+            pacer.begun();
+            pacer.onBarrierOn(Map.of(1, status), nowMs * MS);
+            largeAtStart = large;
+            endsAtMs = nowMs + 10_000;
+        }
+    }
+
     /** One shard whose objects take a byte each, and whose cycles take 50 ms. All that it allocates is garbage. */
     private static final class PacedShard {
         static final long LIMIT = 1_000_000;
