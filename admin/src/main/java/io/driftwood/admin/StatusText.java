@@ -44,8 +44,9 @@ public final class StatusText {
             text.append(versions(status)).append(cycle(status)).append(rebalancing(status));
         }
         for (String problem : status.problems())
-            text.append("! ").append(problem).append('\n');
-        for (String notice : status.notices()) text.append("- ").append(notice).append('\n');
+            text.append("! ").append(Table.printable(problem)).append('\n');
+        for (String notice : status.notices())
+            text.append("- ").append(Table.printable(notice)).append('\n');
         boolean isContended = status.notices().stream().anyMatch(each -> each.startsWith(ClusterStatus.CONTENTION));
         if (status.problems().isEmpty() && status.coordinator() != 0)
             text.append(

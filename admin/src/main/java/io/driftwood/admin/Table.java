@@ -22,7 +22,7 @@ public final class Table {
     }
 
     /** Programs choose their own names, which must not be able to drive an operator's terminal. */
-    static String printable(String text) {
+    public static String printable(String text) {
         return text.replaceAll("\\p{Cc}", "?");
     }
 

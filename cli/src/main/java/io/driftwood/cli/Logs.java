@@ -16,7 +16,10 @@ public final class Logs extends ContextAwareBase implements Configurator {
     private static final String LEVEL = "org.slf4j.simpleLogger.defaultLogLevel";
     private static final String LEVEL_OF = "org.slf4j.simpleLogger.log.";
     private static final String LINE = "%level %logger{0} - %msg%n";
-    private static final String TIMED_LINE = "%d{yyyy-MM-dd'T'HH:mm:ss.SSSXXX} " + LINE;
+
+    /** A message may quote what a program has sent, which must not be able to begin a line or to drive a terminal. */
+    private static final String TIMED_LINE =
+            "%d{yyyy-MM-dd'T'HH:mm:ss.SSSXXX} %level %logger{0} - %replace(%msg){'[\\x00-\\x1f\\x7f-\\x9f]','?'}%n";
 
     @Override
     public ExecutionStatus configure(LoggerContext loggers) {

@@ -2,6 +2,7 @@ package io.driftwood.cli;
 
 import io.driftwood.admin.ClusterOptions;
 import io.driftwood.admin.CommandException;
+import io.driftwood.admin.Table;
 import io.driftwood.admin.Units;
 import io.driftwood.client.Driftwood;
 import io.driftwood.client.LostException;
@@ -37,7 +38,8 @@ final class SpreadCommand implements Runnable {
             for (String name : maps) {
                 try (Scope scope = heap.scope()) {
                     Ref map = mapAt(scope, name);
-                    if (map != null) summarise(name, MapSpreader.spread(heap, map, now -> report(name, now)));
+                    String shown = Table.printable(name);
+                    if (map != null) summarise(shown, MapSpreader.spread(heap, map, now -> report(shown, now)));
                 }
             }
         }

@@ -52,4 +52,15 @@ class LogsTest {
         assertTrue(written.contains("lines were dropped"));
         assertTrue(written.endsWith(" ERROR LogsTest - last words\n"));
     }
+
+    @Test
+    void aMessageIsOneLineOfPlainTextWhateverItQuotes() {
+        isRead.complete(true);
+        System.setErr(new PrintStream(pipe, true, UTF_8));
+        LogQueue queue = Logs.throughQueue();
+        LOG.info("{} has joined", "G\u00f6ta\u001b[2J\u009b\r\nERROR forged");
+        queue.stop();
+        String written = pipe.toString(UTF_8);
+        assertTrue(written.endsWith(" INFO LogsTest - G\u00f6ta?[2J???ERROR forged has joined\n"), written);
+    }
 }

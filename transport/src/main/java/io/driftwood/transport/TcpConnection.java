@@ -226,7 +226,10 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements FrameD
             context.callers.put(callerName, from);
         }
         greet(context.hello.answer(""));
-        Object where = hello.advertised().isEmpty() ? channel.remoteAddress() : hello.advertised();
+        // The name goes into logs, so only a node is taken at its word.
+        Object where = hello.role() == Link.Role.NODE && !hello.advertised().isEmpty()
+                ? hello.advertised()
+                : channel.remoteAddress();
 
         open(
                 new AcceptedLink(

@@ -23,6 +23,9 @@ import org.junit.jupiter.api.Test;
 
 /** A cluster of three nodes gets a fourth. */
 class SpreadTest extends ClusterCase {
+    /** The commands must print it as plain text. */
+    private static final String ORDERS = "orders\u001b[2J\n";
+
     private static final int KEYS = 10_000;
     private static final Index<Order, Integer> BY_PORT = Index.of("port", Integer.class, Order::port);
 
@@ -39,9 +42,9 @@ class SpreadTest extends ClusterCase {
                 Driftwood.connect(cluster().options().connectTimeout(PATIENCE).deadline(PATIENCE)));
         Schema schema = Schema.declare(heap, Order.class, Counter.class);
         TypedScope scope = schema.in(heap.scope(PATIENCE));
-        HeapMap.open(schema, "orders", Integer.class, Order.class)
+        HeapMap.open(schema, ORDERS, Integer.class, Order.class)
                 .load(IntStream.range(0, KEYS).mapToObj(key -> Map.entry(key, new Order(key))), _ -> {});
-        var orders = HeapMap.open(schema, "orders", Integer.class, Order.class, BY_PORT);
+        var orders = HeapMap.open(schema, ORDERS, Integer.class, Order.class, BY_PORT);
         var counters = HeapMap.open(schema, "counters", Integer.class, Counter.class);
         counters.load(IntStream.range(0, KEYS).mapToObj(key -> Map.entry(key, new Counter(key))), _ -> {});
         scope.setRoot("plain", scope.allocate(Counter.class, new Counter(0)));
@@ -50,9 +53,9 @@ class SpreadTest extends ClusterCase {
         cluster().awaitSettled(PATIENCE);
         await("the program to hear of the new shards", () -> shardsOf(heap).size() > old.size());
         // A status leaves the advice out if it can't look at the maps at once.
-        String advice = "little or none of the map 'orders'. Run `driftwood spread`";
+        String advice = "little or none of the map 'orders?[2J?'. Run `driftwood spread`";
         await("the advice", () -> driftwood.succeeds("status --dir cluster").contains(advice));
-        driftwood.fails("spread --dir cluster orders plain", "the root 'plain' is not a map");
+        driftwood.fails("spread --dir cluster counters plain", "the root 'plain' is not a map");
 
         AtomicBoolean isOver = new AtomicBoolean();
         var writer = CompletableFuture.runAsync(
@@ -60,7 +63,8 @@ class SpreadTest extends ClusterCase {
                     for (int i = 0; !isOver.get(); i++) orders.put(scope, i % KEYS, new Order(-i));
                 },
                 Thread::startVirtualThread);
-        driftwood.succeeds("spread --dir cluster", "leaves moved.", "stay, since their values are mutable");
+        driftwood.succeeds(
+                "spread --dir cluster", "orders?[2J?: ", "leaves moved.", "stay, since their values are mutable");
         isOver.set(true);
         writer.join();
         assertEquals(KEYS, (long)
