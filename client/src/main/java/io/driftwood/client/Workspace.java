@@ -76,6 +76,7 @@ class Workspace extends Readings<View> implements ImageBuilder.Maker {
     boolean mayOnlyRead;
     boolean expectsTypes;
     boolean hasAdds;
+    volatile boolean hasPeeked;
 
     // Deferred changes are flushed between the first and the last.
     private boolean hasBodyReturned;

@@ -338,4 +338,14 @@ class WatchTest {
             brief.set(panel, Panel.GAUGE, brief.allocate(Gauge.class, new Gauge(7)));
         }
     }
+
+    @Test
+    void aQueryThatPeeksComesToTheLatestValueToo() throws Exception {
+        Handle<Gauge> gauge = scope.allocate(Gauge.class, new Gauge(1));
+        try (Watch<Long> watch = schema.watch(tx -> tx.peek().get(gauge).level())) {
+            assertEquals(1, watch.next());
+            scope.set(gauge, Gauge.LEVEL, 2L);
+            assertEquals(2, watch.next(PATIENCE));
+        }
+    }
 }

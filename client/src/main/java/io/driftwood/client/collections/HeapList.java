@@ -152,9 +152,9 @@ public final class HeapList<T> implements AutoCloseable {
      * After a rejoin, the first such call on the loop has that done again, and waits for it without blocking.
      */
     public CompletableFuture<@Nullable Snapshot<T>> readAsync(Context caller, long index, Fetch<T> fetch) {
-        if (opened.name.root() != null && relearning.isDueOnLoop())
-            return relearning.before(() -> readAsync(caller, index, fetch));
         Context context = Parts.forOneCall(caller);
+        if (opened.name.root() != null && relearning.isDueOnLoop())
+            return relearning.before(context, () -> readAsync(context, index, fetch));
         opened.name.joinIfTransaction(context);
         // B9: it may be out of bounds only because the list has been deleted.
         if (context instanceof TypedScope && !isInside(context, index))

@@ -49,7 +49,9 @@ final class KeyOnlyHits {
     }
 
     List<Hit> ask(List<Scan.Asked> leaf) {
-        Source reader = source.context() instanceof TypedTransaction tx ? new Source(tx.peek()) : source;
+        Source reader = source.context() instanceof TypedTransaction tx
+                ? new Source(index.schema.in(tx.raw().peekToAssume()))
+                : source;
         List<Hit> hits = new ArrayList<>(leaf.size());
         for (Scan.Asked asked : leaf) hits.add(ask(reader, asked.key()));
         return hits;

@@ -3,7 +3,6 @@ package io.driftwood.client.collections;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.driftwood.client.ConflictException;
-import io.driftwood.client.Deferred;
 import io.driftwood.client.Lookup;
 import io.driftwood.client.ReadPath;
 import io.driftwood.client.Ref;
@@ -15,9 +14,7 @@ import io.driftwood.client.typed.TypedScope;
 import io.driftwood.client.typed.TypedTransaction;
 import java.util.List;
 import java.util.Objects;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the entries of a map by their keys. */
@@ -36,27 +33,17 @@ final class MapReader<V> {
                 : merger.tree.lookUp(new Source(context), key, path);
     }
 
-    /** X14. On the client's loop the map may have to be opened again first, and then the commit waits for that. */
+    /** X14. On the client's loop the map may have to be opened again first, and nobody else waits for that. */
     static <V> void expect(
             Reopening<OpenedMap<V>> opened, TypedTransaction tx, byte[] key, String part, @Nullable Handle<V> value) {
         Ref expected = value == null ? null : tx.raw().keep(value.ref());
+        // They must exist before the flush begins, or it would not go on to them.
+        var unused = tx.raw().expectations();
         CompletableFuture<Void> noted = opened.with(tx, parts -> {
             parts.reader().expect(tx, key, part, parts.header(), expected);
             return Pace.DONE;
         });
-        if (noted == Pace.DONE) return;
-        // They must exist before the flush begins, or it would not go on to them.
-        var unused = tx.raw().expectations();
-        tx.raw().deferred(null, Unnoted.class, Unnoted::new).all.add(noted);
-    }
-
-    private static final class Unnoted implements Deferred {
-        final Queue<CompletableFuture<Void>> all = new ConcurrentLinkedQueue<>();
-
-        @Override
-        public CompletableFuture<?> flush() {
-            return Parts.all(all.stream());
-        }
+        if (noted != Pace.DONE) LateCalls.of(tx).addExpectation(noted);
     }
 
     /** A guard needs the key's leaf and its tag, which only a look-up can give. */

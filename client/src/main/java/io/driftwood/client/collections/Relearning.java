@@ -1,6 +1,7 @@
 package io.driftwood.client.collections;
 
 import io.driftwood.client.Driftwood;
+import io.driftwood.client.typed.Context;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntSupplier;
@@ -27,8 +28,9 @@ final class Relearning {
     }
 
     /** Learns on a thread of its own, and then makes the call on the loop. */
-    <T> CompletableFuture<T> before(Supplier<CompletableFuture<T>> call) {
-        return start().handle((done, failure) -> failure)
+    <T> CompletableFuture<T> before(Context caller, Supplier<CompletableFuture<T>> call) {
+        return LateCalls.inTime(heap, caller, start())
+                .handle((done, failure) -> failure)
                 .thenCompose(failure -> heap.after(Duration.ZERO)
                         .thenCompose(onLoop -> failure == null ? call.get() : CompletableFuture.failedFuture(failure)));
     }

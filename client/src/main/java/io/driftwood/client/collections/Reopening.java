@@ -8,6 +8,7 @@ import io.driftwood.client.Scope;
 import io.driftwood.client.typed.Context;
 import io.driftwood.client.typed.Schema;
 import io.driftwood.client.typed.TypedScope;
+import io.driftwood.client.typed.TypedTransaction;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -128,9 +129,23 @@ final class Reopening<T> {
 
     /** For a call that gives a future. To open it again blocks, so if the caller is the client's loop, a thread is started for that. */
     <R extends @Nullable Object> CompletableFuture<R> with(Context caller, Function<T, CompletableFuture<R>> call) {
+        return with(caller, false, call);
+    }
+
+    /** The same for one that changes the collection. */
+    <R extends @Nullable Object> CompletableFuture<R> change(Context caller, Function<T, CompletableFuture<R>> call) {
+        return with(caller, true, call);
+    }
+
+    private <R extends @Nullable Object> CompletableFuture<R> with(
+            Context caller, boolean writes, Function<T, CompletableFuture<R>> call) {
         Held<T> now = held;
         if (isCurrent(now) || name.root() == null) return call.apply(now.parts);
-        return heap.mayBlock() ? call.apply(get(caller)) : reopenApart().thenCompose(call);
+        if (heap.mayBlock()) return call.apply(get(caller));
+        CompletableFuture<R> late =
+                LateCalls.inTime(heap, caller, reopenApart()).thenCompose(call);
+        if (writes && caller instanceof TypedTransaction tx) LateCalls.of(tx).addWrite(late);
+        return late;
     }
 
     private synchronized CompletableFuture<T> reopenApart() {
