@@ -18,7 +18,6 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | [A cheaper mark](cheap-marks.md) | Trace in the order of slots, and take arriving marks by slot | 56 ns an object, against about 110. Letting the loop sleep in a trace gained nothing |
 | [The mark off the loop](lent-marks.md) | The loop copies edges, and lends them with the mark bits to the second thread | The loop does about half of the mark's work. The disk's stalls hid what that does for the tail |
 | [Scanning on the second thread](scanning-off-the-loop.md) | A loan reads the heap itself, behind a sequence lock. With a table of where the nodes' time goes | Tracing takes 0.26 µs a replan of the loop, from 0.8. The nodes' total did not fall |
-| [Waiting cycles](waiting-cycles.md) | Wait for a silent shard where outages come and go, and end a mark across changes of leader | 3 to 9 full cycles in 400 s, against none. The fullest shard was 78 to 99%, so the target of 85 is missed |
 | [Waiting cycles](waiting-cycles.md) | Wait for a silent shard where outages come and go, and end a mark across changes of leader | The fullest shard stays within 85% in 11 seeds of 12, once shards are no longer added while nodes are away |
 | [The ration of short batches](rationed-marks.md) | 2,000 a second from each leader, in a cluster of any size | An idle cycle on 1,000 simulated nodes takes 0.9 s, against 10 |
 | [Gathered reports](gathered-reports.md) | In a large cluster one shard of each group logs a program's marks for the rest, and the coordinator names the leaders' terms | Reports' packets fall from 1.6 for a replan to 0.12, simulated |
@@ -61,6 +60,7 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | [The replication engine](replication-engine.md) | MicroRaft decides votes and log matching | It alone runs on our loop and clock; 236 µs of CPU an entry, against 484 and 1,033 |
 | [Raft as a module](raft-module.md) | Three roles, a class for each message, and MicroRaft behind one package | All 3,000 seeds ran frame for frame as before |
 | [Restart safety](restart-safety.md) | A restarted member joins as a new one | Trusting the disk lost writes in 20 seeds of 300 |
+| [A restart as a pause](resuming.md) | A restarted replica does not resume its identity | It would end most waits after two faults, and adds two ways to lose a write |
 | [Read errors](read-errors.md) | Retry every I/O error, and keep a damaged copy's files until it is replaced | Two seconds without a file descriptor deleted every copy of every shard |
 | [The third member](third-member.md) | Send to both followers at once where the network is quick | p99 of 8.1 to 9.7 ms, against 11.6 to 15.7 |
 | [Appends in flight](appends-in-flight.md) | Several on a quick network, about one on a slow one | p50 of 3.2 ms against 4.3 on loopback, but twice the packets on a slow network |
@@ -78,7 +78,6 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | [The highest rate](highest-rate.md) | Report a fixed rate, since the search is too noisy | 240,000 a second at a p99 of 8 to 11 ms |
 | [Which replans are slow](slow-replans.md) | Change nothing, since no remedy was timed well enough | Most meet a mark and a checkpoint together, or a stalled disk |
 | [Targets and figures](targets-and-figures.md) | Judge every system by its best step of 4 s | 1.4 times Valkey, where the aim was 2. Only the target for memory is met |
-| [Which replans are slow](slow-replans.md) | Most slow replans meet a mark and a checkpoint together, or a stalled disk. No remedy was kept. |
 | [What a commit waits for](commit-wait.md) | Leave the sending and syncing of entries as they are | Inside the nodes a commit takes 0.7 ms, which is two syncs of a shared disk |
 | [The disk's limit](disk-limit.md) | The log gets what is left after the next checkpoints, and a shard grows no further than a majority's disks allow | Four disks of 200 MB filled for good in 12 s; now they run on |
 | [Failover](failover.md) | Keep the 300 ms timeout, remove the waits behind it, and pace repairs | The longest call under a pause went from 1,205 ms to 482 |

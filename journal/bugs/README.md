@@ -657,3 +657,30 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [indexed-putall-outlasts-deadline](indexed-putall-outlasts-deadline.md) | a `putAll` with a deadline of 3 s took 4.3 | fixed |
 | [load-gives-up-at-once](load-gives-up-at-once.md) | a `load` failed of an overload that it had made itself | fixed |
 | [status-advises-too-soon](status-advises-too-soon.md) | for a moment, `status` names `recover --gone` for a shard that is serving | **open** |
+
+## Found in the release at 6d3f2db9, and since
+
+| id | what went wrong | |
+|---|---|---|
+| [checked-import-fails](checked-import-fails.md) | `import --check` passed a file that the import then stopped in | fixed |
+| [deleted-map-stays-while-open](deleted-map-stays-while-open.md) | a deleted map stays for as long as any program has it open and does not call it | **open** |
+| [derived-index-fails-on-old-backup](derived-index-fails-on-old-backup.md) | a search by a derived index in a backup of 0.1.0 threw `NullPointerException` | fixed |
+| [expect-fails-on-loop-after-rejoin](expect-fails-on-loop-after-rejoin.md) | after an expiry, `map.expect` on the client's loop threw for ever | fixed |
+| [hello-forges-log-lines](hello-forges-log-lines.md) | a program could write lines of its own in a node's log, and a root's name could drive a terminal | fixed |
+| [large-garbage-fills-heap](large-garbage-fills-heap.md) | the collector stayed idle while large garbage filled a heap that was 29% live | fixed |
+| [large-write-deposes-leaders](large-write-deposes-leaders.md) | on a narrow link, one large write causes elections in every group of its node | **open** |
+| [lost-reference-keeps-garbage](lost-reference-keeps-garbage.md) | after a salvage, a reference to a lost object kept whatever had its slot | fixed |
+| [new-object-cannot-be-index-key](new-object-cannot-be-index-key.md) | a transaction can't make an object and index a value by it | **open** |
+| [own-append-is-not-seen](own-append-is-not-seen.md) | a transaction did not see its own append, and its exception reached the caller | fixed |
+| [put-after-rejoin-escapes-commit](put-after-rejoin-escapes-commit.md) | after a rejoin, a body that had not waited for its put committed the rest | fixed |
+| [queued-sends-pass-their-deadline](queued-sends-pass-their-deadline.md) | a send with a deadline of 10 ms took 50 | fixed |
+| [read-ahead-starves-slow-body](read-ahead-starves-slow-body.md) | after one loss, a body that thinks before it reads never committed | fixed |
+| [refused-connect-leaves-immortal-program](refused-connect-leaves-immortal-program.md) | a connect that was refused can leave a program in the cluster | **open** |
+| [restart-beside-a-death](restart-beside-a-death.md) | a process that crashes beside a dead node leaves their shards waiting for an operator | **open** |
+| [restored-key-leaves-derived-index](restored-key-leaves-derived-index.md) | a search by a derived key missed a restored entry, and a view's | fixed |
+| [size-in-a-views-scope](size-in-a-views-scope.md) | a live map's `size` took a view's scope, and gave the live size | fixed |
+| [slow-link-expires-program](slow-link-expires-program.md) | no connection can be made over a round trip of a second | **open** |
+| [transaction-keeps-all-it-read](transaction-keeps-all-it-read.md) | a transaction that read more than the Java heap holds ended its program | fixed |
+| [two-of-three-come-back](two-of-three-come-back.md) | after all three replicas have crashed, two of them wait for the third | **open** |
+| [watch-keeps-what-it-first-read](watch-keeps-what-it-first-read.md) | a watch whose value stayed equal kept all that had passed through a queue | fixed |
+| [watch-of-peek-never-wakes](watch-of-peek-never-wakes.md) | a watch whose query peeked never gave the new value | fixed |

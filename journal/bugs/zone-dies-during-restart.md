@@ -16,3 +16,5 @@
 **Tests.** `FarewellTest.aMemberIsTrustedThoughAnotherDiedWhileItWasAway` is expected to fail.
 
 **Cost.** None.
+
+**On real processes** it was found again at `6d3f2db9`, as death-during-a-restart: one node was stopped gracefully, and another was killed five seconds later. [Resuming an identity](../resuming.md) would end it for a restart in place, and was not built.

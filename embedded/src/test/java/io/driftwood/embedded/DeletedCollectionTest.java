@@ -25,6 +25,7 @@ import io.driftwood.client.typed.Handle;
 import io.driftwood.client.typed.Immutable;
 import io.driftwood.client.typed.Schema;
 import io.driftwood.client.typed.TypedScope;
+import io.driftwood.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -413,6 +414,28 @@ class DeletedCollectionTest {
             assertNull(watch.next());
             theirs.removeRoot("watched");
             assertThrows(ClosedException.class, () -> watch.next(PATIENCE));
+        }
+    }
+
+    @Test
+    @KnownBug("deleted-map-stays-while-open")
+    void oneThatNobodyCallsAnyMoreIsLetGoOfToo(Driftwood heap, Driftwood other, EmbeddedCluster cluster)
+            throws InterruptedException {
+        Schema schema = Schema.declare(heap, Crate.class);
+        try (var _ = HeapMap.open(schema, "forgotten", String.class, Crate.class);
+                var used = HeapMap.open(schema, "in use", String.class, Crate.class);
+                TypedScope scope = schema.in(heap.scope(PATIENCE))) {
+            long id;
+            try (Scope theirs = other.scope(PATIENCE)) {
+                id = requireNonNull(theirs.getRoot("forgotten")).id();
+                theirs.removeRoot("forgotten");
+            }
+            for (int second = 0; second < 5; second++) {
+                used.put(scope, "A1", new Crate(second));
+                Thread.sleep(1000);
+            }
+            cluster.awaitCollection();
+            assertFalse(scope.raw().exists(id));
         }
     }
 }

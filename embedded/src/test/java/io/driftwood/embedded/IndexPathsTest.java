@@ -1,5 +1,6 @@
 package io.driftwood.embedded;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -15,6 +16,7 @@ import io.driftwood.client.typed.Handle;
 import io.driftwood.client.typed.HeapName;
 import io.driftwood.client.typed.Immutable;
 import io.driftwood.client.typed.Schema;
+import io.driftwood.testing.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -270,5 +272,23 @@ class IndexPathsTest extends IndexCase {
             // The map alone has over 150 leaves.
             assertTrue(calls.get() < 20, calls + " calls");
         }
+    }
+
+    record Customer(String name) {}
+
+    @Immutable
+    record Purchase(Handle<Customer> customer) {}
+
+    @Test
+    @KnownBug("new-object-cannot-be-index-key")
+    void anObjectIsAKeyInTheTransactionThatMakesIt() {
+        var byCustomer = Index.of("customer", Handle.class, Purchase::customer);
+        Program<Purchase> program = open(Purchase.class, byCustomer);
+        Handle<Customer> made = assertDoesNotThrow(() -> program.scope().transact(tx -> {
+            Handle<Customer> customer = tx.create(new Customer("Acme"));
+            program.map().put(tx, "first", new Purchase(customer));
+            return customer;
+        }));
+        assertEquals(List.of("first"), program.find(byCustomer, made));
     }
 }

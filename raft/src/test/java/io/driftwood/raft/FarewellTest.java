@@ -262,6 +262,29 @@ class FarewellTest {
         }
     }
 
+    @Test
+    @KnownBug("restart-beside-a-death")
+    void aMemberThatCrashesBesideADeadOneGoesOnWithTheThird() {
+        Cluster cluster = group(1, 3);
+        cluster.node(1).crash();
+        cluster.run(3000);
+        cluster.node(2).crash();
+        cluster.node(2).start();
+        cluster.run(2000);
+        cluster.awaitWrite();
+    }
+
+    @Test
+    @KnownBug("two-of-three-come-back")
+    void twoOfThreeThatHaveCrashedGoOnWithoutTheThird() {
+        Cluster cluster = group(1, 3);
+        for (int node = 1; node <= 3; node++) cluster.node(node).crash();
+        cluster.node(1).start();
+        cluster.node(2).start();
+        cluster.run(2000);
+        cluster.awaitWrite();
+    }
+
     /** R11. Node 3 is cut off, and the other two stop in turn, so that each pledges itself to the other. */
     private static Cluster pledgedPair() {
         Cluster cluster = group(1, 3);

@@ -37,10 +37,10 @@ class KnownIssuesTest {
     }
 
     @Test
-    void theReadmeHasJustThoseThatLoseDataOrAnswerWrongly() throws IOException {
+    void theReadmeHasJustThoseThatLoseDataAnswerWronglyCrashOrHang() throws IOException {
         String page = Files.readString(LIST);
         assertEquals(
-                matches(ENTRY, page.substring(0, page.indexOf("## A node exits"))),
+                matches(ENTRY, page.substring(0, page.indexOf("## Calls fail"))),
                 matches("journal/bugs/([\\w-]+)\\.md", Files.readString(ROOT.resolve("README.md"))));
     }
 

@@ -10,6 +10,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.platform.Actor;
 import io.driftwood.platform.Link;
+import io.driftwood.testing.KnownBug;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.VersionRange;
@@ -18,6 +19,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -183,6 +185,32 @@ class EventLoopTest {
                 assertTrue(accepted.get() < 20);
                 assertNotNull(lost.poll(10, SECONDS));
             }
+        }
+    }
+
+    @Test
+    @KnownBug("slow-link-expires-program")
+    void aPeerWhoseWelcomeTakesSecondsToComeIsReached() throws Exception {
+        try (var server = new ServerSocket(0, 5, LOOPBACK)) {
+            boolean isReached = false;
+            for (int dials = 0; dials < 3 && !isReached; dials++) {
+                send(server.getLocalPort(), (byte) 1);
+                try (Socket socket = server.accept()) {
+                    isReached = staysOpenForSeconds(socket);
+                }
+                Thread.sleep(500);
+            }
+            assertTrue(isReached);
+        }
+    }
+
+    private static boolean staysOpenForSeconds(Socket socket) throws IOException {
+        socket.setSoTimeout(7000);
+        try {
+            var unused = socket.getInputStream().readAllBytes();
+            return false;
+        } catch (SocketTimeoutException stillOpen) {
+            return true;
         }
     }
 
