@@ -5,15 +5,9 @@ import static java.util.Objects.requireNonNull;
 import io.driftwood.admin.ClusterOptions;
 import io.driftwood.admin.CommandException;
 import io.driftwood.client.Driftwood;
-import io.driftwood.client.Scope;
 import io.driftwood.embedded.OpenBackup;
-import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.function.Consumer;
-import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -33,8 +27,6 @@ final class ExportCommand implements Runnable {
     @Mixin
     private ClusterOptions.WithName cluster = new ClusterOptions.WithName();
 
-    private final MessageDigest sha = newDigest();
-
     @Override
     public void run() {
         if (from == null) {
@@ -50,57 +42,20 @@ final class ExportCommand implements Runnable {
                 OpenBackup earlier = since == null ? null : OpenBackup.open(since)) {
             LinePrinter.print(out -> {
                 if (earlier == null) export(later, out::line);
-                else printChanges(earlier, later, out);
+                else if (map == null) new HeapChanges(earlier, later, out).print();
+                else MapChanges.print(earlier, later, map, out);
             });
         }
     }
 
     private void export(OpenBackup backup, Consumer<JsonLine> out) {
-        if (map == null) new ExportLines(backup, out).ofHeap();
+        if (map == null) new ExportLines(backup).ofHeap(out);
         else exportMap(backup.heap(), out);
     }
 
     private void exportMap(Driftwood heap, Consumer<JsonLine> out) {
         try (MapLines lines = MapLines.open(heap, requireNonNull(map))) {
             lines.map().entries.forEach(entry -> out.accept(lines.lineOf(entry)));
-        }
-    }
-
-    /** It keeps only digests in memory, and goes through the earlier backup twice instead. */
-    private void printChanges(OpenBackup earlier, OpenBackup later, LinePrinter out) {
-        var oldLines = new LongHashSet();
-        var subjects = new LongHashSet();
-        boolean wasThere;
-        try (Scope scope = earlier.heap().scope()) {
-            wasThere = map == null || scope.getRoot(map) != null;
-        }
-        if (wasThere)
-            export(earlier, each -> {
-                oldLines.add(digest(each));
-                out.passOver();
-            });
-        export(later, each -> {
-            subjects.add(digest(each.gone()));
-            if (oldLines.contains(digest(each))) out.passOver();
-            else out.line(each);
-        });
-        if (wasThere)
-            export(earlier, each -> {
-                if (subjects.contains(digest(each.gone()))) out.passOver();
-                else out.line(each.gone());
-            });
-    }
-
-    private long digest(JsonLine line) {
-        return ByteBuffer.wrap(sha.digest(line.toString().getBytes(StandardCharsets.UTF_8)))
-                .getLong();
-    }
-
-    private static MessageDigest newDigest() {
-        try {
-            return MessageDigest.getInstance("SHA-256");
-        } catch (NoSuchAlgorithmException e) {
-            throw new IllegalStateException(e);
         }
     }
 }

@@ -12,38 +12,56 @@ import io.driftwood.wire.Bytes;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Refs;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 
 /** What an export of a whole backup has. */
 final class ExportLines {
     private final OpenBackup backup;
     private final Types types;
-    private final Consumer<JsonLine> out;
+    private final ValueWriter values;
+    private final Map<String, Long> roots;
 
     /** Of the messages whose cells have been given, and which are yet to be. */
     private final Map<Long, Integer> messageTypes = new HashMap<>();
 
-    ExportLines(OpenBackup backup, Consumer<JsonLine> out) {
+    ExportLines(OpenBackup backup) {
         this.backup = backup;
-        this.out = out;
-        try (Scope scope = backup.heap().scope()) {
-            types = new Types(Declaration.inHeap(scope));
-        }
+        // It is closed with the backup.
+        Scope scope = backup.heap().scope();
+        types = new Types(Declaration.inHeap(scope));
+        values = MapLines.writer(new KnownTypes(backup.heap()), scope, _ -> {});
+        roots = GetCommand.roots(scope);
     }
 
     /** The named roots, and every object that they lead to. */
-    void ofHeap() {
-        try (Scope scope = backup.heap().scope()) {
-            ValueWriter values = MapLines.writer(new KnownTypes(backup.heap()), scope, _ -> {});
-            Map<String, Long> roots = GetCommand.roots(scope);
-            roots.forEach((name, id) -> out.accept(
-                    new JsonLine("root", Json.text(json -> json.writeString(name)), "{\"ref\":" + quoted(id) + "}")));
-            backup.trace(roots.values().stream().mapToLong(id -> id).toArray(), (image, id) -> {
-                var object = new ObjectImage(withOwnType(image, id));
-                out.accept(new JsonLine("ref", quoted(id), Json.text(json -> object.write(types, values, json))));
-            });
-        }
+    void ofHeap(Consumer<JsonLine> out) {
+        ofRoots().forEach(out);
+        trace((image, id) -> out.accept(lineOf(image, id)));
+    }
+
+    List<JsonLine> ofRoots() {
+        return roots.entrySet().stream()
+                .map(root -> new JsonLine(
+                        "root",
+                        Json.text(json -> json.writeString(root.getKey())),
+                        "{\"ref\":" + quoted(root.getValue()) + "}"))
+                .toList();
+    }
+
+    OpenBackup.Traced trace(ObjLongConsumer<byte[]> found) {
+        long[] ids = roots.values().stream().mapToLong(id -> id).toArray();
+        return backup.trace(ids, (image, id) -> found.accept(withOwnType(image, id), id));
+    }
+
+    JsonLine lineOf(byte[] image, long id) {
+        return new JsonLine("ref", quoted(id), Json.text(json -> new ObjectImage(image).write(types, values, json)));
+    }
+
+    static JsonLine gone(long id) {
+        return new JsonLine("ref", quoted(id), "{}").gone();
     }
 
     private static String quoted(long id) {

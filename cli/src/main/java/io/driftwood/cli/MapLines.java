@@ -56,12 +56,16 @@ record MapLines(Schema schema, KnownTypes types, PlainMap map) implements AutoCl
     }
 
     JsonLine lineOf(HeapEntry<Object, Classless> entry) {
+        return lineOf(entry.key(), entry.value());
+    }
+
+    JsonLine lineOf(Object key, Classless value) {
         try (Scope scope = schema.heap().scope()) {
             ValueWriter writer = writer(types, scope, _ -> {});
             return new JsonLine(
                     "key",
-                    Json.text(out -> writer.value(map.keyType(), entry.key(), out)),
-                    Json.text(out -> valueMember(writer, entry.value(), out)));
+                    Json.text(out -> writer.value(map.keyType(), key, out)),
+                    Json.text(out -> valueMember(writer, value, out)));
         }
     }
 

@@ -22,6 +22,7 @@ import io.driftwood.client.collections.Restoration;
 import io.driftwood.client.collections.Slice;
 import io.driftwood.client.typed.Field;
 import io.driftwood.client.typed.Handle;
+import io.driftwood.client.typed.HeapName;
 import io.driftwood.client.typed.Immutable;
 import io.driftwood.client.typed.Schema;
 import io.driftwood.client.typed.TypedScope;
@@ -30,6 +31,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -338,6 +340,40 @@ class MapViewsTest {
             crates.put(scope, 1, crate(1));
             assertThrows(BadArgumentException.class, () -> crates.size(then));
             assertEquals(0, crates.asOf(view).size(then));
+        }
+    }
+
+    @Immutable
+    @HeapName("Tagged")
+    record OldTagged(Set<String> tags, List<Handle<Hold>> holds) {}
+
+    @Immutable
+    @HeapName("Tagged")
+    record Tagged(Set<String> tags, List<Handle<Hold>> holds, long surcharge) {}
+
+    @Test
+    void aValueThatIsOnlyStoredOtherwiseHasNotChanged() {
+        Schema older = Schema.declare(heap, OldTagged.class);
+        try (var first = HeapMap.open(older, "tagged", String.class, OldTagged.class);
+                TypedScope scope = older.scope()) {
+            List<Handle<Hold>> holds = List.of(scope.allocate(Hold.class, new Hold(1)));
+            for (String key : List.of("rewritten", "reordered", "charged", "emptied"))
+                first.put(scope, key, new OldTagged(new LinkedHashSet<>(List.of("rush", "reefer")), holds));
+            try (HeapView then = views.take()) {
+                Schema newer = Schema.declare(heap, Tagged.class);
+                try (var second = HeapMap.open(newer, "tagged", String.class, Tagged.class);
+                        TypedScope later = newer.scope()) {
+                    second.update(later, "rewritten", same -> same);
+                    first.put(scope, "reordered", new OldTagged(new LinkedHashSet<>(List.of("reefer", "rush")), holds));
+                    second.put(later, "charged", new Tagged(Set.of("rush", "reefer"), holds, 5));
+                    second.put(later, "emptied", new Tagged(Set.of("rush", "reefer"), List.of(), 0));
+                    Set<String> changed = new HashSet<>();
+                    try (HeapView now = views.take()) {
+                        second.changes(then, now, change -> changed.add(change.key()));
+                    }
+                    assertEquals(Set.of("charged", "emptied"), changed);
+                }
+            }
         }
     }
 }

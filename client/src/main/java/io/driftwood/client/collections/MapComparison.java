@@ -1,8 +1,10 @@
 package io.driftwood.client.collections;
 
 import io.driftwood.client.BadArgumentException;
+import io.driftwood.client.ReadPath;
 import io.driftwood.client.Ref;
 import io.driftwood.client.View;
+import io.driftwood.client.typed.HeapTypes;
 import io.driftwood.client.typed.TypedScope;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +24,7 @@ final class MapComparison<K, V> {
     private final Cursor before;
     private final Cursor after;
     private final boolean areImmutable;
+    private final HeapTypes types;
     private final List<Candidate> batch = new ArrayList<>();
 
     /** A key that may differ. A view that lacks it has null. */
@@ -34,6 +37,7 @@ final class MapComparison<K, V> {
         areImmutable = Indexes.isImmutable(now.type());
         before = new Cursor(then, bounds);
         after = new Cursor(now, bounds);
+        types = HeapTypes.read(after.values.raw());
     }
 
     /**
@@ -86,14 +90,14 @@ final class MapComparison<K, V> {
         if (areImmutable) return before.valueId() == after.valueId();
         View old = before.page().came(before.entry);
         View next = after.page().came(after.entry);
-        return old != null && next != null && haveSameFields(old, next);
+        return old != null && next != null && areEqual(old, next);
     }
 
     private void visitBatch(Consumer<MapChange<K, V>> action) {
         for (Candidate each : batch) {
             View old = each.before == null ? null : before.scan.tree.await(each.before);
             View next = each.after == null ? null : after.scan.tree.await(each.after);
-            if (old != null && next != null && haveSameFields(old, next)) continue;
+            if (old != null && next != null && areEqual(old, next)) continue;
             K key = after.map.codec().read(each.key, after.map.keyAt());
             action.accept(new MapChange<>(key, before.decode(old), after.decode(next)));
         }
@@ -102,8 +106,11 @@ final class MapComparison<K, V> {
         after.letGoOfValues();
     }
 
-    /** A record's lists are objects of their own, so two that differ in id may be equal. */
-    private boolean haveSameFields(View one, View other) {
+    private boolean areEqual(View one, View other) {
+        return haveSameFields(one, other) || types.holdEqualValues(one, before::read, other, after::read);
+    }
+
+    private static boolean haveSameFields(View one, View other) {
         if (one.type() != other.type()
                 || one.refCount() != other.refCount()
                 || one.longCount() != other.longCount()
@@ -112,12 +119,7 @@ final class MapComparison<K, V> {
             if (one.getLong(field) != other.getLong(field)) return false;
         for (int field = 0; field < one.bytesCount(); field++)
             if (!one.getBuffer(field).equals(other.getBuffer(field))) return false;
-        for (int field = 0; field < one.refCount(); field++) {
-            if (one.getId(field) == other.getId(field)) continue;
-            View list = before.listIn(one, field);
-            View otherList = list == null ? null : after.listIn(other, field);
-            if (list == null || otherList == null || !haveSameFields(list, otherList)) return false;
-        }
+        for (int field = 0; field < one.refCount(); field++) if (one.getId(field) != other.getId(field)) return false;
         return true;
     }
 
@@ -178,12 +180,8 @@ final class MapComparison<K, V> {
             return value == null ? null : values.snapshot(value, map.type()).value();
         }
 
-        /** Null unless the field has a list. A read follows none if the map's values may be of several records. */
-        @Nullable
-        View listIn(View value, int field) {
-            if (value.hasFollowed(field)) return value.follow(field);
-            Ref list = map.schema().isListField(value, field) ? value.getRef(field) : null;
-            return list == null ? null : values.raw().read(list);
+        View read(Ref object, ReadPath path) {
+            return values.raw().read(object, path);
         }
 
         void letGoOfValues() {

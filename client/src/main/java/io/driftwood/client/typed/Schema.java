@@ -213,15 +213,6 @@ public final class Schema {
         };
     }
 
-    /** For collections: whether this reference field of a record is for one of its lists, and not for a handle. */
-    public boolean isListField(View record, int field) {
-        TypeRegistry.Entry declared = numbers.current().entryOf(record.type());
-        return declared != null
-                && Component.layOut(declared.fields()).stream()
-                        .anyMatch(each ->
-                                each.refField() == field && Kind.of(each.type()).takesList());
-    }
-
     /** None, for an object of a type that is not declared here. */
     int[] listFields(View view) {
         RecordLayout layout = layoutOf(view);
