@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A heap's declarations, which it reads again when it meets something that they lack. All threads share it, and its calls may block. */
@@ -19,6 +20,7 @@ public final class KnownTypes {
     private static final List<?> DIGITS = List.of("digits");
 
     private final Driftwood heap;
+    private final UnaryOperator<HeapTypes> extension;
     private final Consumer<HeapTypes> listener;
     private volatile Reading latest;
 
@@ -27,7 +29,13 @@ public final class KnownTypes {
 
     /** @param listener is told of each reading that has news, before anything uses it */
     public KnownTypes(Driftwood heap, Consumer<HeapTypes> listener) {
+        this(heap, UnaryOperator.identity(), listener);
+    }
+
+    /** @param extension see {@link HeapTypes#extendedBy} */
+    public KnownTypes(Driftwood heap, UnaryOperator<HeapTypes> extension, Consumer<HeapTypes> listener) {
         this.heap = heap;
+        this.extension = extension;
         this.listener = listener;
         latest = read(null, ConcurrentHashMap.newKeySet());
     }
@@ -40,7 +48,7 @@ public final class KnownTypes {
         int rejoins = heap.rejoins();
         long beganNs = System.nanoTime();
         try (Scope scope = heap.scope()) {
-            HeapTypes types = HeapTypes.read(scope);
+            HeapTypes types = extension.apply(HeapTypes.read(scope));
             if (before != null && types.isSameAs(before)) types = before;
             else listener.accept(types);
             return new Reading(types, beganNs, rejoins, explained);
@@ -51,6 +59,11 @@ public final class KnownTypes {
     public HeapTypes current() {
         Reading now = latest;
         return now.rejoins == heap.rejoins() ? now.types : readAgain();
+    }
+
+    /** It asks nothing of the heap. */
+    public HeapTypes latest() {
+        return latest.types;
     }
 
     boolean isRecent() {

@@ -21,6 +21,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -146,9 +147,21 @@ public final class PlainMap implements AutoCloseable {
         try {
             return search(context, index, range);
         } catch (DeclarationException mayBeOutOfDate) {
+            if (schema.heap().isSnapshot()) throw mayBeOutOfDate;
             readIndexes();
             return search(context, index, range);
         }
+    }
+
+    public boolean hasIndex(String name) {
+        return indexes.containsKey(name);
+    }
+
+    /** For a view's map: it can then be searched, by a scan, by the indexes that this map of its cluster has gained since. */
+    public void learnIndexesOf(PlainMap later) {
+        indexes = Stream.of(later.indexes, indexes)
+                .flatMap(each -> each.values().stream())
+                .collect(Collectors.toMap(IndexDeclaration::name, each -> each, (its, own) -> own, LinkedHashMap::new));
     }
 
     private Stream<HeapEntry<Object, Classless>> search(

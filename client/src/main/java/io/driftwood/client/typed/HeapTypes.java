@@ -2,10 +2,12 @@ package io.driftwood.client.typed;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.driftwood.client.Driftwood;
 import io.driftwood.client.ReadPath;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Scope;
 import io.driftwood.client.View;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -125,6 +127,23 @@ public final class HeapTypes {
 
     static CompletableFuture<HeapTypes> readAsync(Scope scope) {
         return TypeRegistry.readAsync(scope).thenApply(HeapTypes::new);
+    }
+
+    /** A view's, as if what its cluster has declared since had been there. Its objects read as older ones do. */
+    public HeapTypes extendedBy(HeapTypes later) {
+        List<TypeRegistry.Entry> all = new ArrayList<>(entries);
+        // By name, since a cluster that has gone back to snapshots may have other numbers.
+        for (TypeRegistry.Entry line : later.entries) {
+            if (line.isSkipped()) continue;
+            if (entries.stream().noneMatch(own -> own.name().equals(line.name()))) all.add(line);
+            else all.replaceAll(own -> line.extendsOrIs(own) ? line : own);
+        }
+        return new HeapTypes(all);
+    }
+
+    /** A schema with no classes, for the view that these are of. */
+    public Schema asSchemaOf(Driftwood view) {
+        return Schema.ofLines(view, entries);
     }
 
     /** Whether nothing was declared between the two readings. */

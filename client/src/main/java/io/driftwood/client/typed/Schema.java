@@ -84,6 +84,11 @@ public final class Schema {
         }));
     }
 
+    static Schema ofLines(Driftwood view, List<TypeRegistry.Entry> lines) {
+        view.nameTypes(new DeclaredNames(Declaration.byNumber(lines)));
+        return new Schema(view, new Class<?>[0], new Redeclaring(view, List.of(), () -> lines));
+    }
+
     public Driftwood heap() {
         return heap;
     }
