@@ -45,6 +45,7 @@ public class JavaSide {
     record Leg(String from, String to, long hours) {}
     record Berth(String port, Side side) {}
     record Vessel(String name, long bookedSlots, int decks, boolean cancelled, List<Leg> legs, Handle<Vessel> sister) {}
+    record Hold(Cargo cargo) {}
     record Note(String text) {}
 
     @Immutable
@@ -69,6 +70,12 @@ public class JavaSide {
 
     @HeapName("Crate") record Crate(long weight, Leg leg) {}
     @HeapName("Crate") record NewerCrate(long weight, Leg leg, LocalDate packed) {}
+
+    @HeapName("Pallet") @Immutable record Pallet(String port, PalletTag tag) {}
+    @HeapName("PalletTag") record PalletTag(String text) {}
+    @HeapName("Pallet") @Immutable record NewerPallet(String port, NewerPalletTag tag, long surcharge, Grade grade) {}
+    @HeapName("PalletTag") record NewerPalletTag(String text, List<String> marks) {}
+    enum Grade { FINE }
 
     record Account(long balance) {
         static final Field<Account, Long> BALANCE = Field.of(Account::balance);
@@ -104,7 +111,7 @@ public class JavaSide {
         this.cluster = cluster;
         heap = Driftwood.connect(cluster.options().deadline(Duration.ofSeconds(30)));
         schema = Schema.declare(heap, Everything.class, Order.class, Parcel.class, Note.class, Sealed.class, Crate.class,
-                Account.class, Transfer.class, Job.class);
+                Account.class, Transfer.class, Job.class, Hold.class);
         everything = HeapMap.open(schema, "everything", String.class, Everything.class);
         accounts = HeapMap.open(schema, "accounts", Long.class, Account.class);
         transfers = HeapMap.open(schema, "transfers", String.class, Transfer.class);
@@ -136,6 +143,7 @@ public class JavaSide {
                 case "orders" -> HeapSortedMap.open(schema, words[1], String.class, Order.class,
                         Index.on("port", String.class, "legs[].from|legs[].to"), Index.of("slots", Integer.class, Order::slots)).close();
                 case "notes" -> HeapMap.open(schema, words[1], Long.class, Note.class).close();
+                case "holds" -> HeapMap.open(schema, words[1], String.class, Hold.class).close();
                 case "lanes" -> HeapSortedMap.open(schema, words[1], Lane.class, Note.class).close();
                 case "instants" -> HeapSortedMap.open(schema, words[1], Instant.class, Note.class).close();
                 case "jobs" -> HeapMap.open(schema, words[1], String.class, Job.class,
@@ -149,6 +157,10 @@ public class JavaSide {
                         crates.put(newer.in(scope.raw()), "c", new NewerCrate(1, new Leg("Hull", "Kiel", 3), LocalDate.of(2027, 1, 9)));
                     }
                 }
+                case "pallets" -> HeapMap.open(Schema.declare(heap, Pallet.class), words[1], String.class, Pallet.class).close();
+                case "newer-pallets" -> HeapMap.open(Schema.declare(heap, NewerPallet.class), words[1], String.class, NewerPallet.class,
+                        Index.of("port", String.class, NewerPallet::port), Index.of("surcharge", Long.class, NewerPallet::surcharge),
+                        Index.of("grade", Grade.class, NewerPallet::grade)).close();
                 case "equals" -> { return EVERYTHING.equals(everything.get(scope, words[1])); }
                 case "survives" -> {
                     for (long until = cluster.status().fullCycles() + 4; cluster.status().fullCycles() < until; Thread.sleep(20))

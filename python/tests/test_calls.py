@@ -6,6 +6,8 @@ import re
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import make_dataclass
+from enum import Enum
 from pathlib import Path
 
 import pytest
@@ -228,6 +230,23 @@ def test_views_show_the_past_and_its_changes(new_map: NewMap, heap: Heap, scope:
         assert then.instant in heap.view_instants()
         with heap.view_as_of(then.instant) as same:
             assert same.instant == then.instant
+
+
+def test_a_view_is_read_by_the_types_and_indexes_that_came_after_it(
+    java: Java, new_map: NewMap, heap: Heap, scope: Scope, name: str
+) -> None:
+    pallet = make_dataclass("Pallet", [("port", str), ("surcharge", int)])
+    pallets = new_map("pallets")
+    pallets.put(scope, "p", {"port": "Hull", "tag": {"text": "old"}})
+    with heap.take_view() as taken:
+        java(f"newer-pallets {name}")
+    pallets.put(scope, "p", pallet("Kiel", 5))
+    with heap.open_view(taken.instant) as then, heap.take_view() as now, then.scope() as past:
+        old = then.map(name, pallet)
+        assert list(now.map(name, pallet).changes(old)) == [Change("p", pallet("Hull", 0), pallet("Kiel", 5))]
+        assert then.map(name).get(past, "p")["tag"] == {"text": "old", "marks": []}
+        searches = [("port", "Hull"), ("port", "Kiel"), ("surcharge", 0), ("grade", Enum("Grade", "FINE").FINE)]
+        assert [keys(old.find(past, *each)) for each in searches] == [["p"], [], ["p"], []]
 
 
 def test_two_example_optimisers_side_by_side_book_no_slot_twice(java: Java, heap: Heap) -> None:

@@ -2,7 +2,7 @@
 
 import copy
 import math
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, make_dataclass, replace
 from datetime import UTC, date, datetime, timedelta
 from decimal import Decimal
 from enum import Enum
@@ -118,6 +118,26 @@ def test_a_derived_component_must_be_given(new_map: NewMap, scope: Scope) -> Non
 def test_a_value_of_another_type_is_refused(scope: Scope, fields: dict[str, object], words: str) -> None:
     with pytest.raises(driftwood.BadArgumentError, match=words):
         scope.create({"@type": "Vessel", **fields})
+
+
+def test_an_instance_replaces_another_record_only_if_the_program_knows_all_of_that(
+    java: Java, new_map: NewMap, heap: Heap, scope: Scope, name: str
+) -> None:
+    key, older_bulk = ("Hull", "PORT"), make_dataclass("Bulk", [("what", str)])
+    berths = new_map("berths", Boxes | Bulk)
+    berths.put(scope, key, Bulk("ore", 2.5))
+    for known in (Boxes, Boxes | older_bulk):
+        with pytest.raises(driftwood.WrongTypeError, match="more than this program knows"):
+            heap.map(name, known).put(scope, key, Boxes(1))
+    berths.put(scope, key, Boxes(1))
+    assert berths.get(scope, key) == Boxes(1)
+
+    java(f"holds {name}-nested")
+    holds = heap.map(f"{name}-nested")
+    holds.put(scope, "h", {"cargo": Bulk("ore", 2.5)})
+    with pytest.raises(driftwood.WrongTypeError, match="more than this program knows"):
+        holds.put(scope, "h", make_dataclass("Hold", [("cargo", Boxes | None)])(Boxes(1)))
+    holds.put(scope, "h", make_dataclass("Hold", [("cargo", Boxes | Bulk)])(Boxes(1)))
 
 
 def test_records_are_not_taken_for_each_other(new_map: NewMap, scope: Scope) -> None:

@@ -37,6 +37,12 @@ def records_in(hint: Any) -> list[type]:
     return [each for each in choices_in(hint) if isinstance(each, type) and dataclasses.is_dataclass(each)]
 
 
+def hints_in(hint: Any) -> tuple[Any, ...]:
+    """For a collection: its class, or None, and then the annotations of its elements, or of its keys and values."""
+    generic = next((each for each in choices_in(hint) if typing.get_origin(each)), None)
+    return (typing.get_origin(generic), *typing.get_args(generic), Any, Any)
+
+
 def check_is_record(hint: Any) -> None:
     if hint is not dict and len(records_in(hint)) < len(choices_in(hint)):
         raise BadArgumentError(f"a record is read as a dict, a dataclass or a union of those, and not as {hint!r}")

@@ -48,7 +48,8 @@ class Declarations:
 
     def records_for(self, place: str) -> list[str]:
         """Those that may be where this record or interface is declared."""
-        if place == ANY:
-            return list(self.records)
+        return list(self.records) if place == ANY else self.once(self._ask_records_for, place)
+
+    def _ask_records_for(self, place: str) -> list[str]:
         found: list[str] = self.link.gateway.call("recordsFor", {"heap": self.link.number, "place": place})
         return found

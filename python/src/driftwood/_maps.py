@@ -59,10 +59,7 @@ class _Opened:
         self.many = values.read.records(wire["valueType"], record)
         self.value = keeping_none(values.read.record(wire["valueType"], record))
         self.write_key = values.write.key(wire["keyType"])
-        self._value_type: str = wire["valueType"]
-
-    def write(self, value: Any, what: str = "value") -> Any:
-        return self.values.write.entry(what, self._value_type, value)
+        self.write = values.write.entry(wire["valueType"], record)
 
     def entries(self, rows: list[Any]) -> list[Entry[Any]]:
         if not rows:
@@ -156,13 +153,13 @@ class HeapMap(Generic[V]):
 
     def put(self, context: Scope | Transaction, key: Any, value: V | Mapping[str, Any] | Handle) -> Handle | None:
         """Makes a new object of the value, and gives the one that it replaces. What the value leaves out is kept."""
-        return self._displace(context, "map.put", key, value=self._for(context).write(value))
+        return self._displace(context, "map.put", key, value=self._for(context).write("value", value))
 
     def put_if_absent(
         self, context: Scope | Transaction, key: Any, value: V | Mapping[str, Any] | Handle
     ) -> Handle | None:
         """Gives the object that was there, or None if this one went in."""
-        return self._displace(context, "map.put", key, value=self._for(context).write(value), ifAbsent=True)
+        return self._displace(context, "map.put", key, value=self._for(context).write("value", value), ifAbsent=True)
 
     def remove(self, context: Scope | Transaction, key: Any) -> Handle | None:
         """Gives the object that was there."""
@@ -179,7 +176,7 @@ class HeapMap(Generic[V]):
         """In a scope each entry is a put of its own, so a failure may be a `PartlyDoneError`."""
         opened = self._for(context)
         keys = list(map(opened.write_key, entries))
-        values = [opened.write(value, str(key)) for key, value in zip(keys, entries.values(), strict=True)]
+        values = [opened.write(str(key), value) for key, value in zip(keys, entries.values(), strict=True)]
         context._write("map.putAll", map=opened.number, keys=keys, values=values)
 
     def expect(self, tx: Transaction, key: Any, handle: Handle | None) -> None:

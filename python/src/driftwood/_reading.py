@@ -10,7 +10,7 @@ from operator import itemgetter
 from typing import Any
 
 from . import _simple, _times
-from ._classes import TYPE, Plan, choices_in, heap_name, is_name_of, lacking, records_in
+from ._classes import TYPE, Plan, choices_in, heap_name, hints_in, is_name_of, lacking, records_in
 from ._declarations import Declarations, Type
 from ._gateway import unchanged
 from .errors import DeclarationError, WrongTypeError
@@ -103,9 +103,7 @@ class Readers:
                 return self._collection(of, hint)
 
     def _collection(self, of: Type, hint: Any) -> Reader | None:
-        generic = next((each for each in choices_in(hint) if typing.get_origin(each)), None)
-        wanted = typing.get_origin(generic)
-        hints = (*typing.get_args(generic), Any, Any)
+        wanted, *hints = hints_in(hint)
         first = self.value(of["arguments"][0], hints[0])
         read = keeping_none(first)
         if of["form"] == "MAP":

@@ -82,7 +82,7 @@ class _Writer(Context):
     _has_written = False
 
     def _record(self, what: str, value: Any) -> Any:
-        return self._values.write.record(what, ANY, value)
+        return self._values.write.record(what, value)
 
     def create(self, value: Any, *, near: Handle | None = None) -> Handle:
         """Makes an object of a dataclass, or of a dict whose `"@type"` names its record."""

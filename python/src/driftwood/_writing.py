@@ -1,18 +1,22 @@
 """Python's values as the gateway's JSON, by the types that the heap has declared for their places."""
 
+import contextlib
 import dataclasses
-from collections.abc import Collection, Iterable, Mapping
+import typing
+from collections.abc import Callable, Collection, Iterable, Mapping
 from functools import partial
+from itertools import chain, repeat
 from typing import Any
 
 from . import _simple
-from ._classes import TYPE, Plan, component_for, heap_name, is_name_of, lacking
+from ._classes import ANY, TYPE, Plan, component_for, heap_name, hints_in, is_name_of, lacking, records_in
 from ._declarations import Declarations, Type
 from ._handles import Handle
 from ._simple import ALWAYS_PLAIN, Convert, Mistake, expected
 from .errors import BadArgumentError
 
 CARRIED = "@carried"
+KNOWS = "@knows"
 _MAX_SHOWN_CHARS = 60
 _ARRAYS = (list, tuple, set, frozenset)
 
@@ -23,18 +27,22 @@ class Writers:
     def __init__(self, declared: Declarations) -> None:
         self._declared = declared
 
-    def record(self, what: str, place: str, value: Any) -> Any:
-        return self._checked(what, partial(self._record, place), value)
+    def record(self, what: str, value: Any) -> Any:
+        return self._checked(what, partial(self._record, ANY, ()), value)
 
-    def entry(self, what: str, place: str, value: Any) -> Any:
-        """A map's value. The gateway is told what it only carries along, as a derived component may be out of date."""
-        if isinstance(value, Handle):
-            return self._declared.link.number_of(value)
-        members = self.record(what, place, value)
-        rest = lacking.get(value)
-        if rest:
-            members[CARRIED] = list(rest[1])
-        return members
+    def entry(self, place: str, hint: Any) -> Callable[[str, Any], Any]:
+        """For a map's values. The gateway is told what one only carries along, as a derived component may be stale."""
+        write_record = partial(self._record, place, tuple(records_in(hint)))
+
+        def write(what: str, value: Any) -> Any:
+            if isinstance(value, Handle):
+                return self._declared.link.number_of(value)
+            members = self._checked(what, write_record, value)
+            if rest := lacking.get(value):
+                members[CARRIED] = list(rest[1])
+            return members
+
+        return write
 
     def value(self, what: str, of: Type, value: Any) -> Any:
         return self._checked(what, self._writer(of), value)
@@ -53,8 +61,9 @@ class Writers:
         self._declared.read_again()
         return self._checked(what, write, value, False)
 
-    def _writer(self, of: Type) -> Convert:
-        held = list(map(self._writer, of["arguments"]))
+    def _writer(self, of: Type, hint: Any = None) -> Convert:
+        hints = [hint] if of["form"] == "OPTIONAL" else hints_in(hint)[1:]
+        held = list(map(self._writer, of["arguments"], chain(hints, repeat(None))))
         match of["form"]:
             case "SIMPLE":
                 return _simple.WRITERS[of["name"]]
@@ -63,7 +72,9 @@ class Writers:
             case "HANDLE":
                 return self._handle
             case "RECORD" | "SEALED":
-                return partial(self._record, of["name"])
+                classes = records_in(hint)
+                has_choice = classes and len(self._declared.records_for(of["name"])) > 1
+                return partial(self._record, of["name"], tuple(classes) if has_choice else ())
             case "OPTIONAL":
                 return held[0]
             case "KEY_RECORD":
@@ -78,10 +89,11 @@ class Writers:
             raise expected("a handle", value)
         return value and self._declared.link.number_of(value)
 
-    def _record(self, place: str, value: Any) -> Any:
+    def _record(self, place: str, classes: tuple[type, ...], value: Any) -> Any:
+        """`classes` are those that the program has named for the place."""
         kind = type(value)
         if kind is not dict and dataclasses.is_dataclass(kind):
-            return self._declared.once(self._of_instances, place, kind)(value)
+            return self._declared.once(self._of_instances, place, classes, kind)(value)
         if kind is dict or isinstance(value, Mapping):
             word = value.get(TYPE)
             if not isinstance(word, str) and TYPE in value:
@@ -100,30 +112,43 @@ class Writers:
             raise _unknown(f"no record called {_shown(word)} can be here", choices)
         return meant[0]
 
-    def _components(self, record: str) -> dict[str, Convert]:
-        return {name: self._writer(of) for name, of in self._declared.records[record].items()}
+    def _components(self, record: str, hints: dict[str, Any]) -> dict[str, Convert]:
+        return {name: self._writer(of, hints.get(name)) for name, of in self._declared.records[record].items()}
 
-    def _of_instances(self, place: str, kind: type) -> Convert:
+    def _of_instances(self, place: str, classes: tuple[type, ...], kind: type) -> Convert:
         record = self._named(place, heap_name(kind))
         fields = self._declared.plan(record, kind).components.items()
-        write_members = self._of_dicts(place, record)
+        hints: dict[str, Any] = {}
+        with contextlib.suppress(NameError):  # A class that is only written may name local ones in quotes.
+            annotations = typing.get_type_hints(kind)
+            hints = {name: annotations[field] for field, name in fields}
+        writers = self._components(record, hints)
+        marks = {TYPE: record} | ({KNOWS: self._known(place, (*classes, kind))} if classes else {})
 
         def write(instance: Any) -> Any:
             members = {name: getattr(instance, field) for field, name in fields}
-            members[TYPE] = record
             if rest := lacking.get(instance):
                 as_in_dict, json = rest
                 members = as_in_dict(json) | members
-            return write_members(members)
+            return _members(writers, record, "component", members) | marks
 
         return write
+
+    def _known(self, place: str, classes: tuple[type, ...]) -> dict[str, list[str]]:
+        """As in Java, an instance may take the place of another record only if the program knows all of that."""
+        return {
+            record: list(Plan(kind, self._declared.records[record]).components.values())
+            for record in self._declared.records_for(place)
+            for kind in classes
+            if is_name_of(heap_name(kind), record)
+        }
 
     def _of_dicts(self, place: str, word: str | None) -> Convert:
         """One that has no name is of the record that it replaces, which only the gateway will know."""
         records = self._declared.records_for(place) if word is None else [self._named(place, word)]
         choices: dict[str, list[Convert]] = {}
         for record in records:
-            for name, write in self._components(record).items():
+            for name, write in self._components(record, {}).items():
                 choices.setdefault(name, []).append(write)
         writers = {name: each[0] if len(each) == 1 else partial(_agreed, each) for name, each in choices.items()}
         return partial(_members, writers | {TYPE: _simple.WRITERS["String"]}, " or ".join(records), "component")

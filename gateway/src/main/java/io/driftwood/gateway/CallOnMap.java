@@ -33,10 +33,12 @@ final class CallOnMap {
 
     private final RpcCall call;
     private final Work work;
+    private final Opened opened;
     private final PlainMap map;
     private final HeapMap<Object, Classless> entries;
 
-    private record Opened(ServedHeap heap, PlainMap map) implements Numbering.Closing {
+    private record Opened(
+            ServedHeap heap, PlainMap map, @Nullable String name) implements Numbering.Closing {
         @Override
         public void close() {
             map.close();
@@ -48,7 +50,7 @@ final class CallOnMap {
     }
 
     CallOnMap(RpcCall call) {
-        Opened opened = Opened.in(call, "map");
+        opened = Opened.in(call, "map");
         this.call = call;
         work = Work.of(call);
         map = opened.map;
@@ -67,7 +69,14 @@ final class CallOnMap {
                 map == null
                         ? null
                         : Map.of(
-                                "map", call.numbers().add(heap.number(), new Opened(heap, map)),
+                                "map",
+                                        call.numbers()
+                                                .add(
+                                                        heap.number(),
+                                                        new Opened(
+                                                                heap,
+                                                                map,
+                                                                call.has("handle") ? null : call.text("name"))),
                                 "keyType", ServedHeap.treeOf(map.keyType()),
                                 "valueType", map.valueType));
     }
@@ -186,13 +195,24 @@ final class CallOnMap {
     }
 
     void find() {
-        stream(map.find(work.context(), call.text("index"), this::rangeOf));
+        stream(map.find(work.context(), index(), this::rangeOf));
+    }
+
+    /** A view's map can be searched by any that the cluster's map of that name has now. */
+    private String index() {
+        String index = call.text("index");
+        ServedHeap cluster = opened.heap.cluster();
+        if (cluster == null || opened.name == null || map.hasIndex(index)) return index;
+        try (PlainMap later = PlainMap.open(cluster.schema(), opened.name)) {
+            if (later != null) map.learnIndexesOf(later);
+        }
+        return index;
     }
 
     /** Of its keys, as a search would have it now. */
     void indexType() {
         var type = new AtomicReference<HeapType>();
-        map.find(work.context(), call.text("index"), keys -> {
+        map.find(work.context(), index(), keys -> {
                     type.set(keys);
                     return PlainRange.ALL;
                 })

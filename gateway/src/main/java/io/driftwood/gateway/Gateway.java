@@ -33,6 +33,7 @@ public final class Gateway {
     private final Supplier<HeapViews> views;
     private final boolean isWidened;
     private volatile @Nullable Driftwood heap;
+    private volatile @Nullable ServedHeap served;
 
     private interface Method {
         void serve(RpcCall call) throws InterruptedException, ExecutionException;
@@ -145,9 +146,9 @@ public final class Gateway {
                     + " joined, or to one that has been restored. To use that, connect again");
         }
         heap = connected;
-        ServedHeap served =
-                numbers.make(Numbering.NOBODY, own -> ServedHeap.of(own, connected, isWidened, null, pipes));
-        call.replyWith(Map.of("heap", served.number(), "program", connected.programId(), "cluster", id));
+        ServedHeap own = numbers.make(Numbering.NOBODY, number -> ServedHeap.of(number, connected, isWidened, pipes));
+        served = own;
+        call.replyWith(Map.of("heap", own.number(), "program", connected.programId(), "cluster", id));
     }
 
     private static void outcome(RpcCall call) throws InterruptedException, ExecutionException {
@@ -162,10 +163,14 @@ public final class Gateway {
         }
     }
 
+    private ServedHeap served() {
+        ServedHeap own = served;
+        if (own == null) throw new BadArgumentException("it has not been told to connect");
+        return own;
+    }
+
     private Driftwood connected() {
-        Driftwood connected = heap;
-        if (connected == null) throw new BadArgumentException("it has not been told to connect");
-        return connected;
+        return served().schema().heap();
     }
 
     private void openView(RpcCall call) {
@@ -178,11 +183,9 @@ public final class Gateway {
             default -> throw new BadArgumentException("a view is new, latest, asOf or exactly");
         };
         try {
-            view.checkIsOf(connected());
-            ServedHeap served =
-                    numbers.make(Numbering.NOBODY, number -> ServedHeap.of(number, view.heap(), false, view, pipes));
+            ServedHeap its = numbers.make(Numbering.NOBODY, number -> served().asOf(number, view, pipes));
             call.replyWith(
-                    Map.of("heap", served.number(), "instant", view.instant().toString()));
+                    Map.of("heap", its.number(), "instant", view.instant().toString()));
         } catch (RuntimeException e) {
             view.close();
             throw e;

@@ -2,31 +2,57 @@ package io.driftwood.gateway;
 
 import io.driftwood.admin.json.KnownTypes;
 import io.driftwood.client.Driftwood;
+import io.driftwood.client.ExpiredException;
 import io.driftwood.client.HeapView;
+import io.driftwood.client.RefusedException;
 import io.driftwood.client.typed.HeapType;
 import io.driftwood.client.typed.HeapTypes;
 import io.driftwood.client.typed.Schema;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The cluster's heap, or a view's.
  *
  * @param isWidened see {@link io.driftwood.admin.json.ValueReader}
+ * @param cluster null unless it is a view's
  */
 record ServedHeap(
         long number,
         Schema schema,
         KnownTypes types,
         boolean isWidened,
-        @Nullable HeapView view) implements Numbering.Closing {
+        @Nullable HeapView view,
+        @Nullable ServedHeap cluster)
+        implements Numbering.Closing {
+    static ServedHeap of(long number, Driftwood heap, boolean isWidened, Pipes pipes) {
+        var types = new KnownTypes(heap, telling(number, pipes));
+        return new ServedHeap(number, Schema.declare(heap), types, isWidened, null, null);
+    }
+
+    /** One of this cluster's views, which is read by all that the cluster has declared by now. */
+    ServedHeap asOf(long itsNumber, HeapView earlier, Pipes pipes) {
+        earlier.checkIsOf(schema.heap());
+        HeapTypes later = latestTypes();
+        var its = new KnownTypes(earlier.heap(), own -> own.extendedBy(later), telling(itsNumber, pipes));
+        return new ServedHeap(itsNumber, its.current().asSchemaOf(earlier.heap()), its, false, earlier, this);
+    }
+
+    /** A view can be opened while its cluster is down. */
+    private HeapTypes latestTypes() {
+        try {
+            return types.readAgain();
+        } catch (RefusedException | ExpiredException down) {
+            return types.latest();
+        }
+    }
+
     /** The caller is told of the declarations before it is sent anything that needs them. */
-    static ServedHeap of(long number, Driftwood heap, boolean isWidened, @Nullable HeapView view, Pipes pipes) {
-        var types =
-                new KnownTypes(heap, read -> pipes.tell("types", Map.of("heap", number, "records", recordsOf(read))));
-        return new ServedHeap(number, Schema.declare(heap), types, isWidened, view);
+    private static Consumer<HeapTypes> telling(long number, Pipes pipes) {
+        return read -> pipes.tell("types", Map.of("heap", number, "records", recordsOf(read)));
     }
 
     static ServedHeap in(RpcCall call) {
