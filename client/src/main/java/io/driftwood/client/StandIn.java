@@ -3,6 +3,7 @@ package io.driftwood.client;
 import io.driftwood.client.internal.ProgramProtocol;
 import io.driftwood.platform.Link;
 import io.driftwood.transport.EventLoop;
+import io.driftwood.wire.message.JoinedMessage;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -19,6 +20,10 @@ final class StandIn {
 
     /** Returns once the directory has agreed, and otherwise throws. */
     static void leaveFor(ProgramProtocol dead, Options options) {
+        leaveFor(dead.identity(), options, TIMEOUT_NS);
+    }
+
+    static void leaveFor(JoinedMessage dead, Options options, long timeoutNs) {
         EventLoop loop = EventLoop.forClient(null, Link.Role.PROGRAM, options.credentials);
         if (options.addresses != null) loop.rememberIn(options.addresses);
         CallFuture<Void> left = new CallFuture<>();
@@ -29,7 +34,7 @@ final class StandIn {
                 Engine engine = new Engine(options, loop, loop, loop::wake, loop);
                 loop.onRefused(engine.program::turnedAwayBy).onUnresolved(engine.program.seeds()::unresolved);
                 engine.whenExpired(() -> isOut.set(true));
-                engine.start(() -> engine.program.leaveFor(dead, TIMEOUT_NS, left), left);
+                engine.start(() -> engine.program.leaveFor(dead, timeoutNs, left), left);
                 return engine;
             });
             left.join();

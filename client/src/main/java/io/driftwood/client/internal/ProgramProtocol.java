@@ -212,11 +212,15 @@ public final class ProgramProtocol implements Actor {
     }
 
     /** In place of a join: says the farewell of a program whose loops have stopped. See {@link Lease#standIn}. */
-    public void leaveFor(ProgramProtocol dead, long timeoutNs, Caller<Void> caller) {
-        JoinedMessage joined = Objects.requireNonNull(dead.identity);
+    public void leaveFor(JoinedMessage joined, long timeoutNs, Caller<Void> caller) {
         identify(joined);
         encoder.seen.saw(Refs.DIRECTORY, joined.milestone());
         if (isRunning(caller)) lease.standIn(timeoutNs, caller);
+    }
+
+    /** Once it has joined. */
+    public JoinedMessage identity() {
+        return Objects.requireNonNull(identity);
     }
 
     /** 0 until it has joined. */
