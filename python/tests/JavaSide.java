@@ -167,6 +167,9 @@ public class JavaSide {
                         cluster.operator().collect();
                     return scope.raw().exists(ObjectId.parse(words[1]));
                 }
+                case "programs" -> {
+                    return cluster.status().programs().stream().filter(each -> each.name().equals(words[1])).map(each -> each.id()).toList();
+                }
                 case "kill" -> cluster.kill(Integer.parseInt(words[1]));
                 case "start" -> cluster.start(Integer.parseInt(words[1]));
                 case "pause" -> { for (int node = 1; node <= 3; node++) cluster.pause(node); }

@@ -139,6 +139,26 @@ def test_a_write_that_a_dead_gateway_had_is_unknown_and_its_numbers_name_nothing
             scope.get(old)
 
 
+def test_a_dead_gateways_program_has_ended_before_the_next_scope_opens(java: Java) -> None:
+    """T5: so none of its writes can land after a read that has missed it."""
+    with driftwood.connect(name="successive", deadline=30, lease=300) as own:
+        for is_evicted_first in (False, True):
+            own.scope().close()
+            if is_evicted_first:
+                subprocess.run([os.environ["DRIFTWOOD_COMMAND"], "evict", str(own.program_id)], check=True)
+                wait_until(lambda: java("programs successive") not in ("[]", f"[{own.program_id}]"))
+                wait_until(lambda: can_write(own))
+            os.kill(own.gateway_pid, signal.SIGKILL)
+            wait_until(lambda: can_write(own))
+            assert java("programs successive") == f"[{own.program_id}]"
+
+
+def can_write(heap: Heap) -> bool:
+    with suppress(driftwood.ExpiredError, driftwood.OutcomeUnknownError), heap.scope() as scope:
+        return scope.create(Note("")) is not None
+    return False
+
+
 def test_an_unknown_outcome_becomes_known(java: Java, heap: Heap) -> None:
     with heap.scope() as scope:
         vessel = scope.create(Vessel("Larch"))

@@ -67,6 +67,8 @@ class Gateway:
         self._answers = self.process.stdout.fileno()
         self.types: dict[int, Types] = {}
         """For each heap or view. A new reading is a new object."""
+        self.identity: str | None = None
+        """What a successor needs to end its program, whose last writes may still be on their way."""
 
         self._ids = itertools.count(1)
         self._pending: dict[int, Pending] = {}
@@ -159,10 +161,15 @@ class Gateway:
                 if line.startswith(_ANSWER):
                     self._deliver(line)
                 elif line.startswith(_MESSAGE):  # Any other is from an agent in the JVM.
-                    params = _decode(line.decode())["params"]
-                    self.types[params["heap"]] = params["records"]
+                    self._note(**_decode(line.decode()))
         finally:
             self._has_died()
+
+    def _note(self, jsonrpc: str, method: str, params: dict[str, Any]) -> None:
+        if method == "joined":
+            self.identity = params["identity"]
+        else:
+            self.types[params["heap"]] = params["records"]
 
     def _deliver(self, line: bytes) -> None:
         number = line[len(_ANSWER) : line.index(b",", len(_ANSWER))]
@@ -218,6 +225,7 @@ class Gateway:
     def _leave_to_parent(self) -> None:
         """After a fork. If the child kept the pipes, the gateway would outlive the parent, with all that it holds."""
         self.process.returncode = 0
+        self.identity = None
         self.end(ExpiredError, "this process has been forked from the one that has the gateway")
         _blank(self._answers)
 

@@ -106,13 +106,13 @@ class Heap(_Source):
         self._is_closed = False
         self.program_id = 0
         """The gateway's number in `driftwood programs`, when it joined."""
-        self._values = self._start()
+        self._values = self._start(None)
         _open.add(self)
 
-    def _start(self) -> Values:
+    def _start(self, after: str | None) -> Values:
         gateway = Gateway(self._command, self._environment, self._directory if os.path.isdir(self._directory) else None)
         try:
-            joined = gateway.call("connect", {"protocol": _PROTOCOL, "cluster": self._cluster_id})
+            joined = gateway.call("connect", {"protocol": _PROTOCOL, "cluster": self._cluster_id, "after": after})
         except BaseException as failure:
             gateway.shut_down()
             if isinstance(failure, ExpiredError):
@@ -130,7 +130,7 @@ class Heap(_Source):
     def _replace(self, old: Values) -> None:
         if not self._is_closed and not old.link.gateway.is_running():
             old.link.gateway.shut_down()
-            started = self._start()
+            started = self._start(old.link.gateway.identity)
             # A signal's handler may have closed the heap meanwhile, or started a gateway of its own.
             if self._values is old and not self._is_closed:
                 self._values = started

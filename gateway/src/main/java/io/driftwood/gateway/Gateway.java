@@ -11,10 +11,12 @@ import io.driftwood.client.HeapView;
 import io.driftwood.client.HeapViews;
 import io.driftwood.client.Options;
 import io.driftwood.client.OutcomeUnknownException;
+import io.driftwood.client.Succession;
 import io.driftwood.client.typed.HeapType;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.time.Instant;
+import java.util.Base64;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -34,6 +36,7 @@ public final class Gateway {
     private final boolean isWidened;
     private volatile @Nullable Driftwood heap;
     private volatile @Nullable ServedHeap served;
+    private int toldProgram;
 
     private interface Method {
         void serve(RpcCall call) throws InterruptedException, ExecutionException;
@@ -48,7 +51,7 @@ public final class Gateway {
                     call -> call.write(() -> ServedHeap.in(call).types().readAgain())),
             entry("recordsFor", ServedHeap::recordsFor),
             entry("recordOf", ObjectCalls::recordOf),
-            entry("scope", ObjectCalls::scope),
+            entry("scope", this::scope),
             entry("keep", ObjectCalls::keep),
             entry("objectId", ObjectCalls::objectId),
             entry("get", ObjectCalls::get),
@@ -137,6 +140,7 @@ public final class Gateway {
             throw new BadArgumentException("this gateway speaks version " + PROTOCOL + " of its protocol, and not "
                     + call.whole("protocol") + ". Use the package and the command of one release");
         if (heap != null) throw new BadArgumentException("it has been told to connect already");
+        if (call.has("after")) Succession.leaveFor(Base64.getDecoder().decode(call.text("after")), cluster.get());
         Driftwood connected = Driftwood.connect(cluster.get());
         // As in an object's id: a salvage keeps it, and a restore does not.
         long id = connected.objectId(0).cluster();
@@ -149,6 +153,21 @@ public final class Gateway {
         ServedHeap own = numbers.make(Numbering.NOBODY, number -> ServedHeap.of(number, connected, isWidened, pipes));
         served = own;
         call.replyWith(Map.of("heap", own.number(), "program", connected.programId(), "cluster", id));
+    }
+
+    /** Every write is made in a scope, so by then the caller knows which program a successor would have to end. */
+    private void scope(RpcCall call) {
+        long scope = ObjectCalls.scope(call);
+        tellIdentity();
+        call.replyWith(scope);
+    }
+
+    private synchronized void tellIdentity() {
+        int program = connected().programId();
+        if (program == toldProgram) return;
+        pipes.tell(
+                "joined", Map.of("identity", Base64.getEncoder().encodeToString(Succession.identityOf(connected()))));
+        toldProgram = program;
     }
 
     private static void outcome(RpcCall call) throws InterruptedException, ExecutionException {

@@ -31,12 +31,12 @@ final class ObjectCalls {
 
     private ObjectCalls() {}
 
-    static void scope(RpcCall call) {
+    static long scope(RpcCall call) {
         ServedHeap heap = ServedHeap.in(call);
         Scope scope = call.has("deadline")
                 ? heap.schema().heap().scope(call.seconds("deadline"))
                 : heap.schema().heap().scope();
-        call.replyWith(HandleTable.open(call.numbers(), heap.number(), heap, scope).number);
+        return HandleTable.open(call.numbers(), heap.number(), heap, scope).number;
     }
 
     static void keep(RpcCall call) {
