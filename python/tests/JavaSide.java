@@ -160,7 +160,7 @@ public class JavaSide {
                 case "pallets" -> HeapMap.open(Schema.declare(heap, Pallet.class), words[1], String.class, Pallet.class).close();
                 case "newer-pallets" -> HeapMap.open(Schema.declare(heap, NewerPallet.class), words[1], String.class, NewerPallet.class,
                         Index.of("port", String.class, NewerPallet::port), Index.of("surcharge", Long.class, NewerPallet::surcharge),
-                        Index.of("grade", Grade.class, NewerPallet::grade)).close();
+                        Index.of("grade", Grade.class, NewerPallet::grade), Index.derived("derived", Long.class, NewerPallet::surcharge)).close();
                 case "equals" -> { return EVERYTHING.equals(everything.get(scope, words[1])); }
                 case "survives" -> {
                     for (long until = cluster.status().fullCycles() + 4; cluster.status().fullCycles() < until; Thread.sleep(20))

@@ -247,6 +247,8 @@ def test_a_view_is_read_by_the_types_and_indexes_that_came_after_it(
         assert then.map(name).get(past, "p")["tag"] == {"text": "old", "marks": []}
         searches = [("port", "Hull"), ("port", "Kiel"), ("surcharge", 0), ("grade", Enum("Grade", "FINE").FINE)]
         assert [keys(old.find(past, *each)) for each in searches] == [["p"], [], ["p"], []]
+        with pytest.raises(driftwood.DeclarationError, match="derived"):
+            old.find(past, "derived", 0)
 
 
 def test_two_example_optimisers_side_by_side_book_no_slot_twice(java: Java, heap: Heap) -> None:

@@ -204,7 +204,7 @@ final class CallOnMap {
         ServedHeap cluster = opened.heap.cluster();
         if (cluster == null || opened.name == null || map.hasIndex(index)) return index;
         try (PlainMap later = PlainMap.open(cluster.schema(), opened.name)) {
-            if (later != null) map.learnIndexesOf(later);
+            if (later != null) map.learnIndex(later, index);
         }
         return index;
     }

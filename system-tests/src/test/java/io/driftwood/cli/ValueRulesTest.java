@@ -72,7 +72,12 @@ class ValueRulesTest {
     }
 
     private List<OrderWriter> writers(Schema first) {
-        return List.of(new OrderWriter.OlderJava(first), new OrderWriter.Import(heap));
+        var python = new PythonProgram(cluster.seeds());
+        return List.of(
+                new OrderWriter.OlderJava(first),
+                new OrderWriter.Import(heap),
+                python.writer(true),
+                python.writer(false));
     }
 
     @AfterEach

@@ -66,7 +66,8 @@ record MapStreams<K, V>(
     /** What the index would give if it were built now. Nothing can be rewritten in a view, so a derived key is as the value reads. */
     private <I> Stream<HeapEntry<K, V>> findByScan(Context context, Index<V, I> index, Range<I> range) {
         Indexes indexes = opened.get(context).indexes();
-        indexes.checkTypes(context, index);
+        // A tool has its index from the heap, and no class to check it against.
+        if (type != Classless.class) indexes.checkTypes(context, index);
         IndexKeys keys = Objects.requireNonNull(IndexKeys.of(IndexDeclaration.of(index), index));
         boolean isComputed = index.isDerived && type != Classless.class;
         Scan.Bounds bounds = new Widths(index.codec, keys.heaps()).boundsOf(range);

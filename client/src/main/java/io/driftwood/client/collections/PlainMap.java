@@ -21,7 +21,6 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -157,11 +156,16 @@ public final class PlainMap implements AutoCloseable {
         return indexes.containsKey(name);
     }
 
-    /** For a view's map: it can then be searched, by a scan, by the indexes that this map of its cluster has gained since. */
-    public void learnIndexesOf(PlainMap later) {
-        indexes = Stream.of(later.indexes, indexes)
-                .flatMap(each -> each.values().stream())
-                .collect(Collectors.toMap(IndexDeclaration::name, each -> each, (its, own) -> own, LinkedHashMap::new));
+    /** For a view's map: it can then be searched, by a scan, by this index that the cluster's map has gained since, if that has. */
+    public synchronized void learnIndex(PlainMap later, String name) {
+        IndexDeclaration index = later.indexes.get(name);
+        if (index == null) return;
+        if (index.isDerived())
+            throw new DeclarationException("the view is from before the index '" + name
+                    + "', whose keys are derived, so only a program with the classes can search it there");
+        Map<String, IndexDeclaration> all = new LinkedHashMap<>(indexes);
+        all.put(name, index);
+        indexes = all;
     }
 
     private Stream<HeapEntry<Object, Classless>> search(
