@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -36,39 +37,32 @@ public final class AsyncScope {
     private final ProgramProtocol program;
     private final long timeoutNs;
 
-    /** Whether its calls all end by {@link #sharedDeadlineNs}. */
-    final boolean sharesDeadline;
-
-    private final long sharedDeadlineNs;
+    /** When its calls all end, unless it is null. A peek's moves on with its transaction's. */
+    final @Nullable LongSupplier sharedDeadlineNs;
 
     /** Null unless its writes are parts of one call on a structure that was opened by name. */
     private final @Nullable NamedWrite under;
 
-    AsyncScope(HandleOwner owner, long timeoutNs, boolean sharesDeadline) {
-        this(owner, timeoutNs, sharesDeadline, sharesDeadline ? owner.engine.deadline(timeoutNs) : 0, null);
+    AsyncScope(HandleOwner owner, long timeoutNs, @Nullable LongSupplier sharedDeadlineNs) {
+        this(owner, timeoutNs, sharedDeadlineNs, null);
     }
 
     private AsyncScope(
-            HandleOwner owner,
-            long timeoutNs,
-            boolean sharesDeadline,
-            long sharedDeadlineNs,
-            @Nullable NamedWrite under) {
+            HandleOwner owner, long timeoutNs, @Nullable LongSupplier sharedDeadlineNs, @Nullable NamedWrite under) {
         this.owner = owner;
         this.engine = owner.engine;
         this.program = engine.program;
         this.timeoutNs = timeoutNs;
-        this.sharesDeadline = sharesDeadline;
         this.sharedDeadlineNs = sharedDeadlineNs;
         this.under = under;
     }
 
     AsyncScope under(NamedWrite call) {
-        return new AsyncScope(owner, timeoutNs, sharesDeadline, sharedDeadlineNs, call);
+        return new AsyncScope(owner, timeoutNs, sharedDeadlineNs, call);
     }
 
     long timeoutNs() {
-        return sharesDeadline ? Math.max(1, sharedDeadlineNs - engine.deadline(0)) : timeoutNs;
+        return sharedDeadlineNs == null ? timeoutNs : Math.max(1, sharedDeadlineNs.getAsLong() - engine.deadline(0));
     }
 
     public CompletableFuture<Ref> allocate(Draft fields) {
@@ -429,7 +423,7 @@ public final class AsyncScope {
 
     Batch batch(Place place) {
         ClientCall call = new ClientCall(owner.forNext(), timeoutNs, 320).partOf(under);
-        if (sharesDeadline) call.endBy(sharedDeadlineNs);
+        if (sharedDeadlineNs != null) call.endBy(sharedDeadlineNs.getAsLong());
         return new Batch(call, place);
     }
 

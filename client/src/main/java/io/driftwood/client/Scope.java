@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,11 +26,11 @@ public final class Scope implements AutoCloseable {
     private final AsyncScope async;
 
     Scope(HandleOwner owner, long timeoutNs) {
-        this(owner, timeoutNs, false);
+        this(owner, timeoutNs, null);
     }
 
-    private Scope(HandleOwner owner, long timeoutNs, boolean sharesDeadline) {
-        this(owner, new AsyncScope(owner, timeoutNs, sharesDeadline));
+    Scope(HandleOwner owner, long timeoutNs, @Nullable LongSupplier sharedDeadlineNs) {
+        this(owner, new AsyncScope(owner, timeoutNs, sharedDeadlineNs));
     }
 
     private Scope(HandleOwner owner, AsyncScope async) {
@@ -73,7 +74,9 @@ public final class Scope implements AutoCloseable {
 
     /** For a call on a data structure that is several requests: the same scope, but they have one deadline between them, from now. */
     public Scope forOneCall() {
-        return async.sharesDeadline ? this : new Scope(owner, async.timeoutNs(), true);
+        if (async.sharedDeadlineNs != null) return this;
+        long deadlineNs = engine.deadline(async.timeoutNs());
+        return new Scope(owner, async.timeoutNs(), () -> deadlineNs);
     }
 
     /**

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.client.BadArgumentException;
 import io.driftwood.client.Draft;
@@ -11,6 +12,7 @@ import io.driftwood.client.Driftwood;
 import io.driftwood.client.ExpectationException;
 import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
+import io.driftwood.client.Scope;
 import io.driftwood.client.Transaction;
 import io.driftwood.client.WrongTypeException;
 import io.driftwood.client.collections.HeapEntry;
@@ -23,6 +25,7 @@ import io.driftwood.client.typed.Immutable;
 import io.driftwood.client.typed.Schema;
 import io.driftwood.client.typed.TypedScope;
 import io.driftwood.client.typed.TypedTransaction;
+import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -274,6 +277,22 @@ class PeekAndExpectTest {
             Handle<Ferry> found = scope.transact(
                     tx -> ferries.stream(tx.peek()).findFirst().orElseThrow().handle());
             assertNull(scope.get(found).fare());
+        }
+    }
+
+    @Test
+    void aPeeksDeadlineMovesOnWithItsTransactionsAfterAWaitForAMessage(Driftwood program) {
+        try (Scope waiting = program.scope(Duration.ofSeconds(30))) {
+            Ref channel = waiting.openChannel(Place.anywhere(), 1);
+            Duration behind = waiting.transact(tx -> {
+                Scope early = tx.peek();
+                var _ = program.after(Duration.ofSeconds(3))
+                        .thenCompose(later -> waiting.async().send(channel, new byte[1]));
+                assertTrue(tx.receive(channel, Duration.ofMinutes(1)).isPresent());
+                Duration ofPeek = early.deadline();
+                return tx.timeLeft().minus(ofPeek);
+            });
+            assertFalse(behind.isPositive(), behind::toString);
         }
     }
 }
