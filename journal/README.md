@@ -82,6 +82,7 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | [The disk's limit](disk-limit.md) | The log gets what is left after the next checkpoints, and a shard grows no further than a majority's disks allow | Four disks of 200 MB filled for good in 12 s; now they run on |
 | [Failover](failover.md) | Keep the 300 ms timeout, remove the waits behind it, and pace repairs | The longest call under a pause went from 1,205 ms to 482 |
 | [Two domains](two-domains.md) | A leader applies an entry only once two hosts, racks or zones have synced it | Overlapping moves could give one host a shard's majority |
+| [Keeping apart](keeping-apart.md) | Go on with two replicas apart, rather than three with two together | A repair beside another replica lost over a thousand confirmed writes on each of three shards |
 | [Anchors](anchors.md) | A machine's memory says how far each log had got | A node that was started on a snapshot could not tell it from a power cut |
 
 ## The cluster
@@ -172,6 +173,7 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | [Records with no class, and Python](classless-values.md) | Open the ordinary map by its own declaration, and run the Java client as Python's child | Indexes, roots and commits keep one implementation |
 | [Salvaged lists](salvaged-lists.md) | Repair a list once, when it is opened | Guessing in each call had bred three bugs |
 | [Declared types](declared-types.md) | Refuse a type unless all its values can be stored, and compare zoned times by instant and zone | Reading all that `declare` accepts found five more faults |
+| [One set of rules for values](one-set-of-rules.md) | One merge and one equality for every writer, and the heap notes widths and retirements | About twenty bugs were disagreements among Java, `import` and Python |
 
 ## Speed and pauses
 
@@ -205,6 +207,7 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | [A starved machine, swamped](swamped-machines.md) | In a large cluster, pings of a silent node slow down, relays wait for it, and a swamped process sends less | A stall of 1 s no longer becomes a collapse. On 1,000 nodes, 95% of a light load is done, from 82% |
 | [Routes on machines that stall](slow-machines-routes.md) | No budget is lost while links wait, and a program keeps a good relay | A slow node sent 378 packets a second of its 4,000. In a simulation its line fell from 1,259 ms to 112 |
 | [Congestion](congestion.md) | A process has a budget of packets only once it has seen a queue | With a round trip of 1 ms, a simulated p99 fell from 24 ms to 9.4 |
+| [A real planner's targets](planner-targets.md) | Work on these stops | Choosing and the contended calls meet theirs. The indexed replan, bookings and YCSB do not |
 
 ## Testing
 

@@ -578,13 +578,13 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [stray-seed-behind-a-name](stray-seed-behind-a-name.md) | a stray seed could still win if its cluster could be the one that the seeds name | fixed |
 | [stray-seed-takes-writes](stray-seed-takes-writes.md) | a program joined another cluster, which confirmed its writes | fixed |
 | [stuck-moves-block-others](stuck-moves-block-others.md) | moves that waited for a dead shard blocked migrations between healthy ones | fixed |
-| [suspended-leaver-not-taken-back](suspended-leaver-not-taken-back.md) | a move's source that was away past `grace` never votes again | **open** |
+| [suspended-leaver-not-taken-back](suspended-leaver-not-taken-back.md) | a move's source that was away past `grace` never votes again | fixed |
 | [synchronized-body-hangs](synchronized-body-hangs.md) | a read inside `synchronized (tx)` never ended | fixed |
 | [taken-after-failed-commit-loses-message](taken-after-failed-commit-loses-message.md) | an unreadable message was lost if it was taken after its commit had failed | fixed |
 | [taken-after-scope-loses-message](taken-after-scope-loses-message.md) | an unreadable message was lost if it was taken after its scope had closed | fixed |
 | [taken-after-throw-takes-nothing](taken-after-throw-takes-nothing.md) | `taken()` returned a message that was back in its channel | fixed |
 | [third-host-not-used](third-host-not-used.md) | a shard kept two members on one host, though a third host could hold one | fixed |
-| [third-zone-drops-voter](third-zone-drops-voter.md) | a move that spreads a shard leaves it two voters for the whole copy | **open** |
+| [third-zone-drops-voter](third-zone-drops-voter.md) | a move that spreads a shard leaves it two voters for the whole copy | fixed |
 | [tickets-stop-large-transactions](tickets-stop-large-transactions.md) | one program's tickets and leases kept out a large transaction | fixed |
 | [timed-out-sends-outgrow-heap](timed-out-sends-outgrow-heap.md) | sends that their callers had timed out filled the Java heap | fixed |
 | [timed-out-stage-is-acknowledged](timed-out-stage-is-acknowledged.md) | a commit acknowledged a message whose stage had timed out before it ran | fixed |
@@ -644,7 +644,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [unasked-shard-hangs-the-mark](unasked-shard-hangs-the-mark.md) | a shard gave a cycle up while only the others were polled, and no cycle ever ended | fixed |
 | [full-link-deposes-coordinator](full-link-deposes-coordinator.md) | a flood of reads from many programs over a narrow link could cost the directory an election | fixed |
 | [lost-zone-keeps-directory-voter](lost-zone-keeps-directory-voter.md) | the directory kept a dead voter for good | fixed |
-| [dead-voter-has-no-spare](dead-voter-has-no-spare.md) | the directory keeps a dead voter if its only spare would give one zone a majority | **open** |
+| [dead-voter-has-no-spare](dead-voter-has-no-spare.md) | the directory keeps a dead voter if its only spare would give one zone a majority | fixed |
 | [slow-replay](slow-replay.md) | a node that reads its log no faster than it grows never catches up, and may be handed a lead | **open** |
 | [long-dead-node-counts-for-its-zone](long-dead-node-counts-for-its-zone.md) | the directory stays a voter short when a zone has lost its nodes one by one | fixed |
 | [view-hangs-up-on-hints](view-hangs-up-on-hints.md) | a view server that had been slow closed its reader's connection | fixed |
@@ -656,7 +656,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [stale-name-takes-no-detour](stale-name-takes-no-detour.md) | a rolling restart failed calls while a program's DNS led to the wrong node | fixed |
 | [indexed-putall-outlasts-deadline](indexed-putall-outlasts-deadline.md) | a `putAll` with a deadline of 3 s took 4.3 | fixed |
 | [load-gives-up-at-once](load-gives-up-at-once.md) | a `load` failed of an overload that it had made itself | fixed |
-| [status-advises-too-soon](status-advises-too-soon.md) | for a moment, `status` names `recover --gone` for a shard that is serving | **open** |
+| [status-advises-too-soon](status-advises-too-soon.md) | for a moment, `status` names `recover --gone` for a shard that is serving | fixed |
 
 ## Found in the release at 6d3f2db9, and since
 
@@ -684,3 +684,10 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [two-of-three-come-back](two-of-three-come-back.md) | after all three replicas have crashed, two of them wait for the third | **open** |
 | [watch-keeps-what-it-first-read](watch-keeps-what-it-first-read.md) | a watch whose value stayed equal kept all that had passed through a queue | fixed |
 | [watch-of-peek-never-wakes](watch-of-peek-never-wakes.md) | a watch whose query peeked never gave the new value | fixed |
+| [changes-reports-equal-values](changes-reports-equal-values.md) | `changes` visited keys whose values were equal | fixed |
+| [export-since-runs-out-of-memory](export-since-runs-out-of-memory.md) | `export --since` kept a digest of every line | fixed |
+| [full-of-objects-all-is-well](full-of-objects-all-is-well.md) | a shard with no free slot refused every allocation, and `status` said that all was well | fixed |
+| [large-shard-is-never-repaired](large-shard-is-never-repaired.md) | a shard kept two copies because no one node had room for it | fixed |
+| [repair-fills-one-node](repair-fills-one-node.md) | one death filled a node, and allocations failed in a cluster that was half full | fixed |
+| [repair-puts-majority-on-one-host](repair-puts-majority-on-one-host.md) | a repair put two replicas on one host, whose loss then lost confirmed writes | fixed |
+| [peek-expires-during-receive](peek-expires-during-receive.md) | a peek that was taken before a long receive was refused afterwards | fixed |
