@@ -13,10 +13,12 @@ import io.driftwood.client.typed.Handle;
 import io.driftwood.client.typed.HeapName;
 import io.driftwood.client.typed.Schema;
 import io.driftwood.client.typed.TypedScope;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -71,8 +73,22 @@ class ExpectedValuesTest {
         }
     }
 
-    @Codecs(InOrder.class)
-    record Desk(Booking booking, Set<String> ports) {
+    /** No two of its encodings are the same. */
+    static final class Salted implements Codec<URI> {
+        @Override
+        public byte[] encode(URI value) {
+            return (UUID.randomUUID() + " " + value).getBytes(StandardCharsets.UTF_8);
+        }
+
+        @Override
+        public URI decode(byte[] bytes) {
+            return URI.create(new String(bytes, StandardCharsets.UTF_8).split(" ", 2)[1]);
+        }
+    }
+
+    @Codecs({InOrder.class, Salted.class})
+    record Desk(Booking booking, Set<String> ports, URI site) {
+        static final Field<Desk, URI> SITE = Field.of(Desk::site);
         static final Field<Desk, Booking> BOOKING = Field.of(Desk::booking);
         static final Field<Desk, Set<String>> PORTS = Field.of(Desk::ports);
     }
@@ -92,7 +108,8 @@ class ExpectedValuesTest {
         shipment = newer.allocate(Shipment.class, new Shipment(List.of(leg), Set.of(leg, new Leg("Kiel", 2, ""))));
         asOlder = Handle.of(OlderShipment.class, shipment.ref());
         desk = newer.allocate(
-                Desk.class, new Desk(new Booking("a", 5, 0), new LinkedHashSet<>(List.of("Hull", "Kiel"))));
+                Desk.class,
+                new Desk(new Booking("a", 5, 0), new LinkedHashSet<>(List.of("Hull", "Kiel")), URI.create("x:y")));
     }
 
     private static <T, V> boolean holds(TypedScope scope, Handle<T> object, Field<T, V> field, V value) {
@@ -132,6 +149,15 @@ class ExpectedValuesTest {
         assertTrue(holds(newer, desk, Desk.BOOKING, seen));
         newer.set(desk, Desk.BOOKING, new Booking("a", 1, 0));
         assertFalse(holds(newer, desk, Desk.BOOKING, seen));
+    }
+
+    @Test
+    void aCodedValueThatWasReadIsComparedByItsBytesIfThoseCanBeRepeated() {
+        Desk seen = newer.get(desk);
+        assertTrue(holds(newer, desk, Desk.PORTS, seen.ports()) && holds(newer, desk, Desk.SITE, seen.site()));
+        newer.set(desk, Desk.PORTS, new LinkedHashSet<>(List.of("Kiel", "Hull")));
+        newer.set(desk, Desk.SITE, URI.create("x:z"));
+        assertFalse(holds(newer, desk, Desk.PORTS, seen.ports()) || holds(newer, desk, Desk.SITE, seen.site()));
     }
 
     @Test

@@ -76,7 +76,10 @@ record Components(String name, Supplier<KnownRecord> known) implements Structure
 
     List<?> over(List<?> stored, List<?> written, boolean keepsRetired) {
         KnownRecord record = known.get();
-        List<@Nullable Object> merged = new ArrayList<>(written);
+        // A record grows only as far as the write gives, so that older programs find nothing new in it.
+        int size = written.size();
+        while (size > stored.size() && written.get(size - 1) == Partial.LEFT_OUT) size--;
+        List<@Nullable Object> merged = new ArrayList<>(written.subList(0, size));
         for (KnownRecord.Member member : record.members()) {
             int at = member.position();
             if (at >= merged.size()) break;

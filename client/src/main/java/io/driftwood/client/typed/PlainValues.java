@@ -176,7 +176,7 @@ final class PlainValues {
 
     /** It shares no array or list with the original. */
     static @Nullable Object copyOf(@Nullable Object plain) {
-        if (plain instanceof byte[] bytes) return bytes.clone();
+        if (plain instanceof byte[] bytes) return CodedValues.copyOf(bytes);
         if (!(plain instanceof List<?> list)) return plain;
         List<@Nullable Object> copy = new ArrayList<>(list.size());
         for (Object element : list) copy.add(copyOf(element));

@@ -3,6 +3,7 @@ package io.driftwood.client.typed;
 import io.driftwood.client.BadArgumentException;
 import io.driftwood.client.Ref;
 import io.driftwood.client.WrongTypeException;
+import io.driftwood.wire.Limit;
 import io.driftwood.wire.Utf8;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -164,6 +165,8 @@ final class SimpleTypes {
     /** A decimal with a fraction cannot be read as a whole number at all, so only its scale can be lost. */
     private static Object asWhole(Object plain) {
         BigDecimal decimal = (BigDecimal) plain;
+        // An earlier release's tools could store an exponent that stands for more digits than any object has room for.
+        if (decimal.scale() == 0 || decimal.scale() < -3 * Limit.OBJECT_BYTES.max()) return decimal;
         return decimal.stripTrailingZeros().scale() > 0 ? decimal : new BigDecimal(decimal.toBigInteger());
     }
 

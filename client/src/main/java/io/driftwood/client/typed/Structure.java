@@ -4,10 +4,8 @@ import io.driftwood.client.WrongTypeException;
 import java.nio.ByteBuffer;
 import java.time.OffsetDateTime;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -185,15 +183,6 @@ interface Structure {
         @Override
         public Object look(Object plain, Sight sight) {
             return round.apply(plain);
-        }
-    }
-
-    /** What a {@link Codec} has stored. It may give equal values different bytes, so only their own class can say that they are equal. */
-    record Encoded(Function<byte[], Object> decode) implements Whole {
-        @Override
-        public boolean matchesValue(Object stored, Object expected, Sight sight) {
-            return Arrays.equals((byte[]) stored, (byte[]) expected)
-                    || Objects.deepEquals(decode.apply((byte[]) stored), decode.apply((byte[]) expected));
         }
     }
 }

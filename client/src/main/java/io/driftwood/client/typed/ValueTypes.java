@@ -1,7 +1,6 @@
 package io.driftwood.client.typed;
 
 import static io.driftwood.client.typed.RecordShape.nameOf;
-import static java.util.Objects.requireNonNull;
 
 import io.driftwood.client.Ref;
 import io.driftwood.client.WrongTypeException;
@@ -57,12 +56,13 @@ final class ValueTypes {
 
     private static <T> ValueType coded(Type type, Codec<T> codec) {
         String name = type instanceof Class<?> named ? nameOf(named) : type.getTypeName();
+        CodedValues<T> values = new CodedValues<>(codec);
         return ValueType.simple(
                         "coded " + name.replaceAll("[^\\w.$/-]", "_"),
                         Object.class,
-                        value -> requireNonNull(codec.encode((T) value), "its codec gave null"),
-                        plain -> codec.decode((byte[]) plain))
-                .with(new Structure.Encoded(codec::decode));
+                        value -> values.flatten((T) value),
+                        plain -> values.restore((byte[]) plain))
+                .with(values);
     }
 
     /** @param label the component, for what is thrown */
