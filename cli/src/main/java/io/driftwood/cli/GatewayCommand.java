@@ -25,7 +25,7 @@ final class GatewayCommand implements Runnable {
             description = "How long it may be silent. Default: as for any program.")
     private @Nullable Duration lease;
 
-    @Option(names = "--widened", description = "Programs have widened numbers, so take those that need it.")
+    @Option(names = "--widened", description = "Takes wider numbers where the heap has no note of a width.")
     private boolean isWidened;
 
     @Mixin

@@ -40,7 +40,7 @@ final class ImportCommand implements Runnable {
     @Option(names = "--replace", description = "Gives the key a new object, which is faster. Others keep the old one.")
     private boolean replaces;
 
-    @Option(names = "--widened", description = "Programs have widened numbers, so take those that need it.")
+    @Option(names = "--widened", description = "Takes wider numbers where the heap has no note of a width.")
     private boolean isWidened;
 
     @Mixin
