@@ -38,7 +38,7 @@ record ServedHeap(
         earlier.checkIsOf(schema.heap());
         HeapTypes later = latestTypes();
         var its = new KnownTypes(earlier.heap(), own -> own.extendedBy(later), telling(itsNumber, pipes));
-        return new ServedHeap(itsNumber, its.current().asSchemaOf(earlier.heap()), its, false, earlier, this);
+        return new ServedHeap(itsNumber, Schema.ofView(earlier.heap(), its.current()), its, false, earlier, this);
     }
 
     /** A view can be opened while its cluster is down. */

@@ -2,7 +2,6 @@ package io.driftwood.client.typed;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.driftwood.client.Driftwood;
 import io.driftwood.client.ReadPath;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Scope;
@@ -28,7 +27,7 @@ public final class HeapTypes {
     private final Map<String, Declared> byName = new LinkedHashMap<>();
     private final Map<String, Set<String>> alternatives = new HashMap<>();
     private final Map<String, Set<String>> recordsByPlace = new ConcurrentHashMap<>();
-    private final List<TypeRegistry.Entry> entries;
+    final List<TypeRegistry.Entry> entries;
     final PlainStructures structures = new PlainStructures(this);
 
     /**
@@ -139,11 +138,6 @@ public final class HeapTypes {
             else all.replaceAll(own -> line.extendsOrIs(own) ? line : own);
         }
         return new HeapTypes(all);
-    }
-
-    /** A schema with no classes, for the view that these are of. */
-    public Schema asSchemaOf(Driftwood view) {
-        return Schema.ofLines(view, entries);
     }
 
     /** Whether nothing was declared between the two readings. */

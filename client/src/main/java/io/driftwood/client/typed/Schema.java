@@ -84,7 +84,9 @@ public final class Schema {
         }));
     }
 
-    static Schema ofLines(Driftwood view, List<TypeRegistry.Entry> lines) {
+    /** For tools: a schema with no classes, for the view that these declarations are of. */
+    public static Schema ofView(Driftwood view, HeapTypes types) {
+        List<TypeRegistry.Entry> lines = types.entries;
         view.nameTypes(new DeclaredNames(Declaration.byNumber(lines)));
         return new Schema(view, new Class<?>[0], new Redeclaring(view, List.of(), () -> lines));
     }
