@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.SequencedMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -31,6 +32,7 @@ import org.slf4j.LoggerFactory;
  *   <li>Once a node that had gone back has caught up, it confirms writes that its former disk lacks. From then on, every earlier start
  *       is old, however far its log had got.
  *   <li>So it is with a disk that <em>stands in</em> for another: one that an anchor of this address does not know, such as an empty one.
+ *   <li>Until the node has caught up in every group, {@link CaughtUpGroups} does the same for each that has.
  * </ol>
  *
  * An anchor may lag its disk, and never leads it. It never proves a disk current, so without one a node only starts as it would after
@@ -91,8 +93,9 @@ record Anchor(
      * @param oldLogs the numbers of the logs that this start found to be old
      * @param repeatsFounding whether the disk's plan is for a cluster in which this node has run already
      * @param memory each anchor's
+     * @param groups is in use only while the node awaits a catch-up
      */
-    record Held(List<Integer> oldLogs, boolean repeatsFounding, List<Page> memory) {
+    record Held(List<Integer> oldLogs, boolean repeatsFounding, List<Page> memory, CaughtUpGroups groups) {
         void runsIn(long cluster) {
             for (Page each : memory) each.putLong(CLUSTER_AT, cluster);
             advance(FOUNDING, CURRENT);
@@ -115,7 +118,8 @@ record Anchor(
     /** Takes the first three steps for each log, before anything has been written to it. */
     static Held renew(AnchorStore store, List<Storage> logs, NodeStart node) {
         SortedMap<String, Anchor> idle = new TreeMap<>();
-        store.idle().forEach((name, bytes) -> {
+        SortedMap<String, byte[]> pages = store.idle();
+        pages.forEach((name, bytes) -> {
             Anchor anchor = decode(bytes);
             if (anchor != null && anchor.mayBeOf(node.cluster)) idle.put(name, anchor);
         });
@@ -123,7 +127,13 @@ record Anchor(
         boolean repeatsFounding = node.disk == DiskKind.PLANNED
                 && idle.values().stream()
                         .anyMatch(each -> each.address == address && each.cluster != 0 && each.stage != FOUNDING);
-        var held = new Held(new ArrayList<>(), repeatsFounding, new ArrayList<>());
+        var held = new Held(new ArrayList<>(), repeatsFounding, new ArrayList<>(), new CaughtUpGroups());
+        // A log that was added later lacks the earlier ones.
+        long[] starts = logs.stream()
+                .flatMapToLong(log -> LongStream.of(StartHistory.load(log)))
+                .toArray();
+        List<Runnable> puts = new ArrayList<>();
+        boolean isAnyBehind = false;
         for (int number = 0; number < logs.size(); number++) {
             Storage storage = logs.get(number);
             var next = new Anchor(
@@ -140,23 +150,48 @@ record Anchor(
             boolean wasBehind = idle.entrySet().stream()
                     .anyMatch(each -> each.getValue().stage == CATCHING_UP && replaced.contains(each.getKey()));
             boolean standsIn = next.standIn(idle, replaced);
-            int stage = fallsShort || wasBehind || standsIn ? CATCHING_UP : CURRENT;
+            for (Anchor other : replaced.stream().map(idle::get).toList()) {
+                if (other.stage == CATCHING_UP) held.groups.inherit(pages, other.start);
+                replaced.add(CaughtUpGroups.nameFor(other.start));
+            }
+            boolean isPartlyOld =
+                    node.disk == DiskKind.OWN && !isOld && markSuperseded(storage, held.groups, starts, node.start);
+            if (isPartlyOld) held.oldLogs.add(number);
+            int stage = fallsShort || wasBehind || standsIn || isPartlyOld ? CATCHING_UP : CURRENT;
             if (node.disk == DiskKind.PLANNED && !repeatsFounding) stage = FOUNDING;
             next.reaches.put(node.start, 0L);
             // An old log stays so until its marks are durable, though this start may be on the disk before them.
             byte[] bytes = next.encode(isOld ? next.foundEnd + 1 : 0, stage);
-            Page memory = store.put(Long.toHexString(node.start) + "-" + number, bytes, replaced);
-            held.memory.add(memory);
-            storage.afterEachBatch(end -> {
-                if (end > next.foundEnd) memory.putLong(END_AT, end);
-            });
+            isAnyBehind |= stage == CATCHING_UP;
+            puts.add(() -> held.memory.add(next.put(store, bytes, replaced, storage)));
         }
+        // It comes first, since an anchor removes the page that it replaces.
+        if (isAnyBehind) held.groups.put(store, node.start);
+        puts.forEach(Runnable::run);
         if (repeatsFounding || !held.oldLogs.isEmpty())
             LOG.error(
                     "This node's disk has gone back in time since it last ran on this machine, as if it were a snapshot."
                             + " Its replicas count as old until others have caught them up."
                             + " See 'Nodes were started on snapshots' in docs/operating/recovery.md");
         return held;
+    }
+
+    private Page put(AnchorStore store, byte[] bytes, List<String> replaced, Storage storage) {
+        Page memory = store.put(Long.toHexString(start) + "-" + log, bytes, replaced);
+        storage.afterEachBatch(end -> {
+            if (end > foundEnd) memory.putLong(END_AT, end);
+        });
+        return memory;
+    }
+
+    /** Marks the groups that have caught up on another disk, and returns whether there were any. */
+    private static boolean markSuperseded(Storage storage, CaughtUpGroups groups, long[] starts, long start) {
+        List<GroupLog> superseded = storage.groups().stream()
+                .filter(stored -> groups.isOld(stored.id(), starts))
+                .toList();
+        if (superseded.isEmpty() || storage.hasLostItsEnd()) return false;
+        markAsOld(storage, superseded, start);
+        return true;
     }
 
     private boolean mayBeOf(long other) {
@@ -219,8 +254,12 @@ record Anchor(
 
     /** All in the log's first batch, so that its end can't move on without the marks. */
     static void markAsOld(Storage storage, long start) {
+        markAsOld(storage, List.copyOf(storage.groups()), start);
+    }
+
+    private static void markAsOld(Storage storage, List<GroupLog> groups, long start) {
         storage.inOneBatch(() -> {
-            for (GroupLog stored : storage.groups()) {
+            for (GroupLog stored : groups) {
                 var log = new RaftLog(stored.id(), storage, new EntryCache(1));
                 log.markAsOldCopy(start);
                 log.handBack();

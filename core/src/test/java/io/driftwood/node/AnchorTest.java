@@ -4,6 +4,7 @@ import static io.driftwood.node.TestCluster.MS;
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.raft.MemberStatus;
@@ -14,7 +15,10 @@ import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -156,6 +160,49 @@ class AnchorTest {
         }
         restartAll();
         assertOnlyTheLatestServe(swappedOut);
+    }
+
+    /** Two of five go back together. The shards that both have are stuck, and their other groups go on with the snapshots. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void whileSomeGroupsAreStuckTheFormerDiskIsOldOnlyInTheOthers(boolean restartsFirst) {
+        form(restartsFirst ? 3 : 1);
+        List.of("n4", "n5").forEach(cluster::start);
+        List<String> trio = IntStream.of(
+                        cluster.awaitSettled(5).shards().getFirst().nodes())
+                .mapToObj(cluster::addressOf)
+                .toList();
+        List<String> pair = trio.subList(0, 2);
+        var snapshots = cluster.snapshots(pair);
+        write();
+        pair.forEach(cluster::kill);
+        var former = cluster.snapshots(pair);
+        cluster.putBack(pair, snapshots);
+        for (int start = 0; start < (restartsFirst ? 2 : 1); start++) {
+            pair.forEach(cluster::start);
+            cluster.run(2000 * MS);
+            for (String node : pair) {
+                Set<Boolean> states = cluster.node(node).members().stream()
+                        .map(MemberStatus::caughtUp)
+                        .collect(Collectors.toSet());
+                assertEquals(Set.of(true, false), states, node);
+                if (start > 0) assertEquals(List.of(), cluster.node(node).oldLogs());
+            }
+            pair.forEach(cluster::kill);
+        }
+        cluster.putBack(pair, former);
+        pair.forEach(cluster::start);
+        for (String node : pair) assertFalse(cluster.node(node).oldLogs().isEmpty(), node);
+        cluster.awaitSettled(5);
+        restartAll(5);
+    }
+
+    @Test
+    void aDiskRunsOnlyAtItsOwnAddressSoNoneEscapesItsAnchorsByMoving() {
+        form(1);
+        cluster.kill("n1");
+        cluster.giveFiles("n9", cluster.files("n1"));
+        assertThrows(IllegalArgumentException.class, () -> cluster.start("n9"));
     }
 
     /** An empty disk names no start, so only its address ties it to the anchor of the one that it stood in for. */
@@ -357,10 +404,14 @@ class AnchorTest {
     }
 
     private void restartAll() {
+        restartAll(3);
+    }
+
+    private void restartAll(int nodes) {
         NODES.forEach(cluster::kill);
         NODES.forEach(cluster::start);
         assertNoneIsTakenForOld();
-        cluster.awaitSettled(3);
+        cluster.awaitSettled(nodes);
     }
 
     private void assertNoneIsTakenForOld() {
