@@ -45,7 +45,10 @@ final class FirstMap {
         if (present.size() < MIN_FOUNDERS)
             throw new IllegalArgumentException("a cluster can't be founded on fewer than two nodes");
         SortedMap<Integer, List<ShardCopy>> byShard = new TreeMap<>();
-        for (ShardEntry shard : former.shards()) if (shard.open()) byShard.put(shard.id(), new ArrayList<>());
+        // T7. One that this map has as not yet open may have opened since, and be the birthplace of a migrant.
+        boolean mayBeStale = older.contains(Refs.DIRECTORY);
+        for (ShardEntry shard : former.shards())
+            if (shard.open() || mayBeStale) byShard.put(shard.id(), new ArrayList<>());
         for (ShardCopy copy : copies) {
             if (!present.containsKey(copy.node()))
                 throw new IllegalArgumentException("node " + copy.node() + " has a copy, but is absent or not listed");

@@ -8,6 +8,7 @@ import io.driftwood.wire.Findings;
 import io.driftwood.wire.FoundingPhase;
 import io.driftwood.wire.FoundingProgress;
 import io.driftwood.wire.FoundingReport;
+import io.driftwood.wire.Refs;
 import io.driftwood.wire.Routes;
 import io.driftwood.wire.Salvages.Hold;
 import io.driftwood.wire.Writer;
@@ -39,6 +40,12 @@ public final class FoundingDriver {
 
         /** R15. Whether some group has, or may have, a majority in one domain, and the planner has yet to end that. */
         boolean isSpreading();
+
+        /**
+         * T7: takes the next step, if any can be taken now, towards a map in which every shard up to this one is open or given up. Those
+         * that it adds are empty. Returns whether it has begun one.
+         */
+        boolean extendTo(int shard, Runnable done);
 
         /** Commits a map whose founding has ended. */
         void open(int typesInUse, Runnable done);
@@ -76,6 +83,8 @@ public final class FoundingDriver {
             directory.open(progress.findings().typesInUse(), () -> LOG.info("The cluster has been founded"));
         } else if (waitingFor.length == 0 && !holds.isEmpty()) {
             countHolds();
+        } else if (waitingFor.length == 0 && lackedBirthplace(progress) != 0) {
+            isCommitting = directory.extendTo(lackedBirthplace(progress), () -> isCommitting = false);
         } else if (waitingFor.length == 0) {
             advance(next(progress));
         } else if (loop.nanoTime() - nextAskNs >= 0) {
@@ -125,8 +134,31 @@ public final class FoundingDriver {
         });
     }
 
+    private static boolean isRelinking(FoundingProgress progress) {
+        return progress.phase() == FoundingPhase.RELINK || progress.phase() == FoundingPhase.RELINK_OLDER;
+    }
+
+    /** The highest shard that a copy waits for, and that may yet open; or 0. */
+    private int lackedBirthplace(FoundingProgress progress) {
+        if (!isRelinking(progress)) return 0;
+        ClusterMap map = directory.map();
+        return finished.values().stream()
+                .flatMap(each -> each.listedReferences().stream())
+                .mapToInt(copy -> Refs.shard(copy.target()))
+                .filter(id -> mayYetOpen(id, map))
+                .max()
+                .orElse(0);
+    }
+
+    private static boolean mayYetOpen(int shard, ClusterMap map) {
+        ShardEntry entry = map.shard(shard);
+        return entry == null ? !map.hasGivenUp(shard) : !entry.open();
+    }
+
     private FoundingProgress next(FoundingProgress now) {
         Findings found = finished.values().stream().reduce(Findings.NONE, Findings::plus);
+        if (isRelinking(now) && !found.listedReferences().isEmpty())
+            return new FoundingProgress(now.step() + 1, now.phase(), now.findings());
         // A shard says all that it has pruned so far, since a new leader can't tell in which round that was.
         if (now.phase() == FoundingPhase.PRUNE)
             found = Findings.ofPrune(found.pruned() - now.findings().pruned());

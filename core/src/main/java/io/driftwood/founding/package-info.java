@@ -19,7 +19,8 @@
  *   <li><b>Phases.</b> The coordinator's {@link io.driftwood.founding.FoundingDriver} takes every shard through the {@link
  *       io.driftwood.wire.FoundingPhase}s. A shard logs that it has entered a step before it works on it, and the directory logs
  *       the step's findings once every shard has finished. So a new leader of either resumes at the step that was under way, and
- *       may repeat all of it. The shards' side is {@code io.driftwood.shard.FoundingSteps}.
+ *       may repeat all of it. If a migrant's copy names a birthplace that the map lacks, that shard is added, empty, and the
+ *       relink is repeated (T7). The shards' side is {@code io.driftwood.shard.FoundingSteps}.
  *   <li><b>Open.</b> The directory passes over every program id and cycle number that a shard has seen. The next map has the type
  *       numbers in use (H8), and lets programs join and cycles run.
  * </ol>

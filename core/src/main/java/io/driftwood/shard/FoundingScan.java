@@ -103,7 +103,7 @@ final class FoundingScan {
     @Nullable
     Findings findings() {
         if (!hasSeenAll() || !unanswered.isEmpty() || !toPrune.isEmpty() || unappliedRecords > 0) return null;
-        if (isRelinking()) return Findings.NONE;
+        if (isRelinking()) return Findings.ofRelink(listed);
         return isPruning()
                 ? Findings.ofPrune(state.founding.pruned())
                 : Findings.ofSurvey(typesInUse, lostReferences, listed);
@@ -171,9 +171,20 @@ final class FoundingScan {
         if (mustAsk && (unanswered.containsKey(shard) || isOpen(shard))) {
             unanswered.computeIfAbsent(shard, _ -> new ArrayList<>()).add(referrer);
             batchSize++;
+        } else if (isRelinking() && mayYetOpen(shard)) {
+            if (listed.stream().noneMatch(each -> Refs.shard(each.target()) == shard)) listed.add(referrer);
         } else if (!heap.contains(referrer.target())) {
             leadsNowhere(referrer);
         }
+    }
+
+    /** T7. The driver adds a birthplace that was lost with all word of it, and then has this step repeated. */
+    private boolean mayYetOpen(int shard) {
+        ClusterMap map = routes.map();
+        return map.protocol() >= Findings.BIRTHPLACES_SINCE_PROTOCOL
+                && map.ancestry().mayHaveLostWrites(Refs.DIRECTORY)
+                && shard != Refs.DIRECTORY
+                && !map.hasGivenUp(shard);
     }
 
     private boolean isOpen(int shard) {

@@ -69,6 +69,11 @@ class FoundingDriverTest implements FoundingDriver.Directory {
     }
 
     @Override
+    public boolean extendTo(int shard, Runnable done) {
+        throw new AssertionError("no copy names shard " + shard);
+    }
+
+    @Override
     public void open(int typesInUse, Runnable done) {
         map = map.withAncestry(map.ancestry().opened(typesInUse));
         done.run();

@@ -4,7 +4,7 @@ import java.util.stream.IntStream;
 
 /**
  * What a cluster has inherited from those on whose data it was founded. It is in every map. But for the hold, it changes only
- * once, when the founding ends. So every node and program knows it for certain.
+ * during the founding, which may add emptied shards, and as that ends. So every program knows it for certain.
  *
  * @param era how many of those foundings may have lost writes. It is the top of every generation that the cluster gives out (H2)
  * @param typesEra the latest era that began with a loss on the roots' shard, which keeps the declarations of types. Or 0
@@ -51,6 +51,15 @@ public record Ancestry(
     /** The same once the founding has ended, and has found so many type numbers in use. */
     public Ancestry opened(int typesInUse) {
         return new Ancestry(era, typesEra, Math.max(reservedTypes, typesInUse), false, older, emptied, salvages);
+    }
+
+    /** T7: the same, with more shards of which there was no copy. */
+    public Ancestry withEmptied(int[] more) {
+        int[] all = IntStream.concat(IntStream.of(emptied), IntStream.of(more))
+                .distinct()
+                .sorted()
+                .toArray();
+        return new Ancestry(era, typesEra, reservedTypes, isFounding, older, all, salvages);
     }
 
     public Ancestry with(Salvages next) {

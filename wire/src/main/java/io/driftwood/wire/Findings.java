@@ -27,6 +27,9 @@ public record Findings(
     /** Each list has so many at most, which keeps them within one entry of the directory's log. */
     public static final int MAX_LISTED = 500;
 
+    /** Before this, a relink finds nothing, and a copy whose birthplace no map lists loses its id. */
+    public static final int BIRTHPLACES_SINCE_PROTOCOL = 12;
+
     public static final Findings NONE = new Findings(0, 0, 0, 0, 0, List.of(), 0, List.of());
 
     /**
@@ -47,6 +50,11 @@ public record Findings(
 
     public static Findings ofDrop(int highestProgram, long highestCycle, List<Doubt> doubts) {
         return new Findings(highestProgram, highestCycle, 0, 0, doubts.size(), first(doubts.stream()), 0, List.of());
+    }
+
+    /** T7: for each birthplace that is not open in the shard's map, one copy that was born there */
+    public static Findings ofRelink(List<Referrer> waiting) {
+        return ofSurvey(0, 0, waiting);
     }
 
     public static Findings ofPrune(long pruned) {
