@@ -1,5 +1,6 @@
 package io.driftwood.admin;
 
+import io.driftwood.client.typed.DeclaredNames;
 import io.driftwood.wire.HeldPage;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Refs;
@@ -58,10 +59,14 @@ final class Orphans {
         // own cycle.
         IntArrayList starts = new IntArrayList();
         BitSet seen = (BitSet) rooted.clone();
-        for (int object = 0; object < refs.size(); object++) {
-            if (seen.get(object) || !isHeld.test(refs.getLong(object)) || !isOwnId(object)) continue;
-            starts.addInt(object);
-            flood(object, seen, _ -> {});
+        // A map and its index are a ring, which must be shown by the one of them that a program can open.
+        for (boolean takesInnerParts : new boolean[] {false, true}) {
+            for (int object = 0; object < refs.size(); object++) {
+                if (seen.get(object) || !isHeld.test(refs.getLong(object)) || !isOwnId(object)) continue;
+                if (!takesInnerParts && isInnerPart(object)) continue;
+                starts.addInt(object);
+                flood(object, seen, _ -> {});
+            }
         }
         List<Top> tops = new ArrayList<>();
         for (int i = starts.size() - 1; i >= 0; i--) {
@@ -86,6 +91,12 @@ final class Orphans {
     private boolean isOwnId(int object) {
         long origin = origins.get(refs.getLong(bodyOf(object)));
         return origin == Refs.NULL || origin == refs.getLong(object);
+    }
+
+    /** Such a part's name is its collection's, and more. */
+    private boolean isInnerPart(int object) {
+        String name = DeclaredNames.partOfCollection(types.getInt(object));
+        return name != null && name.contains(" ");
     }
 
     private int bodyOf(int object) {

@@ -63,6 +63,15 @@ class OrphansTest {
     }
 
     @Test
+    void aMapIsListedByItsHeaderAndNotByTheIndexThatPointsBackToIt() {
+        int header = ObjectLayout.FIRST_RESERVED_TYPE + 3;
+        Item index = new Item(1, header + 2, 10, Refs.NULL, new long[] {2});
+        Item map = new Item(2, header, 10, Refs.NULL, new long[] {1});
+        assertEquals(List.of(new Orphans.Top(2, header, 2, 20)), tops(9, index, map));
+        assertEquals(List.of(new Orphans.Top(1, header + 2, 1, 10)), tops(9, index));
+    }
+
+    @Test
     void aVeryLongListNeedsNoDeepStack() {
         Orphans orphans = new Orphans();
         List<Item> list = LongStream.rangeClosed(1, 500_000)
