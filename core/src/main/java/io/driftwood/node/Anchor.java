@@ -1,6 +1,7 @@
 package io.driftwood.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import io.driftwood.node.AnchorStore.Page;
 import io.driftwood.raft.log.EntryCache;
@@ -150,7 +151,8 @@ record Anchor(
             boolean wasBehind = idle.entrySet().stream()
                     .anyMatch(each -> each.getValue().stage == CATCHING_UP && replaced.contains(each.getKey()));
             boolean standsIn = next.standIn(idle, replaced);
-            for (Anchor other : replaced.stream().map(idle::get).toList()) {
+            for (String name : List.copyOf(replaced)) {
+                Anchor other = requireNonNull(idle.get(name));
                 if (other.stage == CATCHING_UP) held.groups.inherit(pages, other.start);
                 replaced.add(CaughtUpGroups.nameFor(other.start));
             }
