@@ -11,7 +11,7 @@ import io.driftwood.client.HeapView;
 import io.driftwood.client.HeapViews;
 import io.driftwood.client.Options;
 import io.driftwood.client.OutcomeUnknownException;
-import io.driftwood.client.Succession;
+import io.driftwood.client.Predecessor;
 import io.driftwood.client.typed.HeapType;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -140,7 +140,7 @@ public final class Gateway {
             throw new BadArgumentException("this gateway speaks version " + PROTOCOL + " of its protocol, and not "
                     + call.whole("protocol") + ". Use the package and the command of one release");
         if (heap != null) throw new BadArgumentException("it has been told to connect already");
-        if (call.has("after")) Succession.leaveFor(Base64.getDecoder().decode(call.text("after")), cluster.get());
+        if (call.has("after")) Predecessor.leaveFor(Base64.getDecoder().decode(call.text("after")), cluster.get());
         Driftwood connected = Driftwood.connect(cluster.get());
         // As in an object's id: a salvage keeps it, and a restore does not.
         long id = connected.objectId(0).cluster();
@@ -166,7 +166,7 @@ public final class Gateway {
         int program = connected().programId();
         if (program == toldProgram) return;
         pipes.tell(
-                "joined", Map.of("identity", Base64.getEncoder().encodeToString(Succession.identityOf(connected()))));
+                "joined", Map.of("identity", Base64.getEncoder().encodeToString(Predecessor.identityOf(connected()))));
         toldProgram = program;
     }
 

@@ -9,8 +9,8 @@ import java.util.concurrent.CompletionException;
  * For tools whose client is in a process that may die while its caller lives on. T5: only a program that joins after the dead one's farewell
  * is sure not to be overtaken by that one's last writes.
  */
-public final class Succession {
-    private Succession() {}
+public final class Predecessor {
+    private Predecessor() {}
 
     /** All that a successor needs. It is a secret, as it has the program's key. A rejoin changes it. */
     public static byte[] identityOf(Driftwood heap) {
