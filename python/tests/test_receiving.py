@@ -58,6 +58,15 @@ def test_an_unreadable_message_stays_and_later_receives_pass_it(heap: Heap, scop
         assert scope.receive(channel, timeout=60)["order"] == "new"
 
 
+def test_an_unreadable_message_is_passed_in_later_scopes_too(heap: Heap, scope: Scope) -> None:
+    channel = scope.open_channel(2)
+    scope.send(channel, NEW)
+    scope.send(channel, Note("next"))
+    with heap.scope() as first, pytest.raises(UnreadableMessageError):
+        first.receive(channel, Note, timeout=10)
+    assert scope.receive(channel, Note, timeout=10) == Note("next")
+
+
 @pytest.mark.parametrize("older", UNREADABLE.values(), ids=UNREADABLE)
 def test_a_leased_message_that_cannot_be_read_says_so(scope: Scope, older: type) -> None:
     channel = scope.open_channel(1)
