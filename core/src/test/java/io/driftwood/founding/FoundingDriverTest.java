@@ -4,7 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
-import io.driftwood.platform.StillLoop;
+import io.driftwood.platform.Loop;
 import io.driftwood.wire.Ancestry;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.ShardEntry;
@@ -17,6 +17,7 @@ import io.driftwood.wire.message.HoldingMessage;
 import io.driftwood.wire.message.StepDoneMessage;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 
 /** The directory here commits at once, and its two shards say what the test tells them to. */
@@ -32,13 +33,28 @@ class FoundingDriverTest implements FoundingDriver.Directory {
                     1)
             .withAncestry(new Ancestry(1, 1, 0, true, new int[] {1}, new int[0]));
     private FoundingProgress progress = FoundingProgress.START;
+    private long nowNs;
+    private boolean isSpreading;
     private FoundingDriver driver = newTerm();
 
     private FoundingDriver newTerm() {
         Routes nowhere = new Routes(address -> {
             throw new AssertionError(address);
         });
-        return new FoundingDriver(this, nowhere, new StillLoop(new SplittableRandom(1)));
+        return new FoundingDriver(this, nowhere, new Loop() {
+            @Override
+            public long nanoTime() {
+                return nowNs;
+            }
+
+            @Override
+            public void schedule(long delayNs, Runnable task) {}
+
+            @Override
+            public RandomGenerator random() {
+                return new SplittableRandom(1);
+            }
+        });
     }
 
     @Override
@@ -48,7 +64,7 @@ class FoundingDriverTest implements FoundingDriver.Directory {
 
     @Override
     public boolean isSpreading() {
-        return false;
+        return isSpreading;
     }
 
     @Override
@@ -105,6 +121,19 @@ class FoundingDriverTest implements FoundingDriver.Directory {
         for (int tick = 0; tick < 3; tick++) driver.tick();
         assertFalse(map.ancestry().isFounding());
         assertEquals(new Hold(true, 3, 200), map.ancestry().salvages().hold());
+    }
+
+    @Test
+    void theClusterStaysShutWhileItsGroupsAreSpreadButNotForAMoveThatIsStuck() {
+        progress = new FoundingProgress(7, FoundingPhase.OPEN, Findings.NONE);
+        isSpreading = true;
+        int minutes = 0;
+        for (; minutes < 60 && map.ancestry().isFounding(); minutes++) {
+            if (minutes <= 10) map = map.withVersion(map.version() + 1);
+            driver.tick();
+            nowNs += 60_000_000_000L;
+        }
+        assertEquals(16, minutes);
     }
 
     @Test

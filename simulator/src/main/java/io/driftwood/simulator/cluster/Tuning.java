@@ -75,15 +75,11 @@ public record Tuning(
     }
 
     public Tuning withShardCap(long bytes) {
-        return new Tuning(
-                memoryLimitBytes,
-                turnNs,
-                diskNs,
-                directory.withShardCapBytes(bytes),
-                collector,
-                replication,
-                storage,
-                budgetBytes);
+        return withDirectory(directory.withShardCapBytes(bytes));
+    }
+
+    public Tuning withDirectory(DirectorySettings other) {
+        return new Tuning(memoryLimitBytes, turnNs, diskNs, other, collector, replication, storage, budgetBytes);
     }
 
     public Tuning withDisk(long limitBytes) {

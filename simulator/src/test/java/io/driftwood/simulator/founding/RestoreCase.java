@@ -40,9 +40,9 @@ abstract class RestoreCase {
     }
 
     /** Of a backup of 2 MB, in three shards. */
-    Remains restoredDisks() {
+    Remains restoredDisks(Tuning former) {
         SimulatedNetwork net = network();
-        try (Cluster cluster = new Cluster(world, net, random.split(), LARGE, shadows, NODES)) {
+        try (Cluster cluster = new Cluster(world, net, random.split(), former, shadows, NODES)) {
             assertTrue(world.runUntil(cluster::isAtRest, 20 * SECOND));
             SimulatedProcess process = net.addHost("program", Link.Role.PROGRAM).start(random.split());
             var embedded = Driftwood.embed(Options.seeds(cluster.seeds()), process, process, process::wake);

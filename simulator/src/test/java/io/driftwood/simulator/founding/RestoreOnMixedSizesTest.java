@@ -45,7 +45,7 @@ class RestoreOnMixedSizesTest extends RestoreCase {
     }
 
     private void assertOpensWith(Tuning firstThree, Consumer<Cluster> meanwhile) {
-        Remains restored = restoredDisks();
+        Remains restored = restoredDisks(LARGE);
         try (ShadowShards later = shadows.successor();
                 Cluster cluster = new Cluster(world, network(), random.split(), LARGE, later, NODES)) {
             cluster.beginOnGivenDisks();

@@ -23,7 +23,8 @@ class RestoreOnSharedDomainsTest extends RestoreCase {
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 4})
     void noProgramIsLetInWhileADomainHasAMajorityOfAGroup(int seed) {
-        Remains restored = restoredDisks();
+        // With so many shards, the moves take longer than the rest of the founding.
+        Remains restored = restoredDisks(LARGE.withDirectory(LARGE.directory().withShardsPerNode(5)));
         try (ShadowShards later = shadows.successor();
                 Cluster cluster = new Cluster(world, network(), random.split(), LARGE, later, NODES)) {
             cluster.beginOnGivenDisks();
