@@ -18,8 +18,11 @@ A repair beside another replica turned R13 off, and one pause and one lost host 
 
 ## Which domains count
 
-One that is down counts for as long as it holds a member. No length of silence shows that it won't return, and a repair is just what would make its return useless. So it takes an operator: a drain of its nodes, or `recover --gone`.
+One that is down counts for as long as it holds a member. No length of silence shows that it won't return, and a repair is just what would make its return useless. So it takes an operator: a drain of its stopped nodes, or `recover --gone`.
 The cluster then has two domains, its groups get three members there, and `status` says that losing one could lose data.
+
+A drain of such a domain's last running node is refused, as one is that would leave two nodes. I had first allowed it. But to drain a node before adding its successor is an ordinary mistake, and would have turned R13 off for every shard.
+To have that drain wait instead would need a draining node to count while it runs, and a reboot of it would then have given the domain up.
 
 A dead node that holds nothing does not count, or a cluster of two hosts that had replaced one would make no more shards. Nor is a node whose label was left out a further zone, if its host has one.
 I had first counted it, and a new shard on zones a, b and that one could find no third member that suited both zones and hosts.

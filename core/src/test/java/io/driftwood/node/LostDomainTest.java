@@ -130,6 +130,23 @@ class LostDomainTest {
                         .tailMap(1));
     }
 
+    @ParameterizedTest
+    @EnumSource(Site.Level.class)
+    void aDomainsLastNodeIsDrainedOnlyOnceItHasStopped(Site.Level size) {
+        level = size;
+        found();
+        assertTrue(cluster.command(AdminCommand.DRAIN, "n6").ok());
+        cluster.awaitSettled(5);
+        assertTrue(cluster.command(AdminCommand.DRAIN, "n6").ok(), "a repeat");
+        TestCluster.Answer refusal = cluster.command(AdminCommand.DRAIN, "n3");
+        assertTrue(!refusal.ok() && refusal.text().contains("would leave two " + size.word() + "s"), refusal.text());
+
+        cluster.kill("n3");
+        cluster.run(2000 * MS);
+        assertTrue(cluster.command(AdminCommand.DRAIN, "n3").ok());
+        assertTrue(cluster.awaitSettled(4).shards().stream().allMatch(shard -> shard.nodes().length == 3));
+    }
+
     private void loseOneWhileAway(int away) {
         nodesOf(away).forEach(cluster::kill);
         cluster.run(10 * TestCluster.SETTINGS.graceNs());

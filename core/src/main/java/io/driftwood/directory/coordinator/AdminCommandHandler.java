@@ -7,6 +7,7 @@ import io.driftwood.directory.DirectoryState;
 import io.driftwood.directory.NodeLiveness;
 import io.driftwood.directory.NodeObservations.Liveness;
 import io.driftwood.directory.NodeSelector;
+import io.driftwood.directory.placement.PlacementPlanner;
 import io.driftwood.directory.status.StatusFormat;
 import io.driftwood.directory.status.UpgradeProgress;
 import io.driftwood.wire.AdminCommand;
@@ -16,11 +17,13 @@ import io.driftwood.wire.ClusterMap.ShardEntry;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.RemovalPlan;
 import io.driftwood.wire.Salvages;
+import io.driftwood.wire.Site;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -114,6 +117,16 @@ final class AdminCommandHandler {
         if (draining && !node.draining() && others < REPLICATION_FACTOR)
             return Ruling.refusal("Draining node " + node.id() + " would leave " + others
                     + " nodes for three copies. Add one first.");
+        // R15. One that has stopped is being given up, but one that runs may only be waiting for its successor.
+        Optional<Site.Level> lastOf = draining && !liveness.isAbsent(node.id())
+                ? PlacementPlanner.lastOfAThird(node.id(), map, liveness)
+                : Optional.empty();
+        if (lastOf.isPresent())
+            return Ruling.refusal("Draining node " + node.id() + " would leave two "
+                    + lastOf.get().word()
+                    + "s, and losing either could then lose data. Add a node in "
+                    + node.site().domain(lastOf.get())
+                    + " or in a new one first. To go on with two all the same, stop the node, and then drain it.");
         String answer = draining
                 ? "Node " + node.id() + " is draining. It can be stopped once status shows it as drained."
                 : "Node " + node.id() + " will take its share of shards again.";

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -134,6 +135,12 @@ public final class PlacementPlanner {
         NodeModel leaving = model.node(gone);
         return canReplace(model, group, leaving)
                 || lastResorts(model, group, leaving).anyMatch(node -> node.hasMemoryFor(group));
+    }
+
+    /** The largest level at which the node is the last in one of only three domains. */
+    public static Optional<Site.Level> lastOfAThird(int id, ClusterMap map, NodeObservations seen) {
+        PlacementModel model = new PlacementModel(map, seen);
+        return model.separation.needs(model.node(id));
     }
 
     /** Whether a domain has a majority of some group, and there is room to move a member out of it. */

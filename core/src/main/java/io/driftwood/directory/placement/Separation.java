@@ -11,6 +11,7 @@ import io.driftwood.raft.config.GroupPlacement;
 import io.driftwood.wire.Site.Level;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -21,14 +22,16 @@ import org.jspecify.annotations.Nullable;
  * R15. Where the cluster has three zones, racks or hosts, no step of a plan gives one of them a majority of a group. That domain could
  * confirm writes alone (R13), and its loss would lose them. So a third copy there is worse than none, and the group goes on with two.
  *
- * <p>A domain that is down still counts, however long for. Only an operator ends that, by draining its nodes or calling them gone.
+ * <p>A domain that is down still counts, however long for. Only an operator ends that, by draining its nodes once they have stopped, or calling them gone.
  */
 final class Separation {
+    private final List<NodeModel> counted;
+
     /** Those at which the cluster has three domains, from the largest. */
     private final List<Level> levels;
 
     Separation(List<NodeModel> nodes, GroupModel directory, NodeObservations seen) {
-        List<NodeModel> counted = nodes.stream()
+        counted = nodes.stream()
                 .filter(node -> !node.entry.draining() && !seen.isGone(node.id()))
                 .filter(node -> node.liveness != Liveness.DEAD || node.load() > 0 || directory.members.contains(node))
                 .toList();
@@ -50,6 +53,17 @@ final class Separation {
 
     List<Level> levels() {
         return levels;
+    }
+
+    /** The largest level that would be left with two domains without the node. One that is silent and empty may soon not count. */
+    Optional<Level> needs(NodeModel node) {
+        return levels.stream()
+                .filter(level -> count(labelled(counted, level), level) == REPLICATION_FACTOR)
+                .filter(level -> counted.stream()
+                        .filter(other -> other != node && (other.isUsable() || other.load() > 0))
+                        .noneMatch(other -> other.domain(level) == node.domain(level)))
+                .filter(level -> !node.entry.site().label(level).isEmpty())
+                .findFirst();
     }
 
     /** The nodes that may take the place of that member, or else be added. */
