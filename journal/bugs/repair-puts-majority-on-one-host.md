@@ -24,6 +24,9 @@
 **Fix.** [One rule](../keeping-apart.md), R15, which every choice of a node goes through (`Separation`). A founding opens only once its groups are apart, or the map has stood still for five minutes. A restore's plan takes the addresses' machines in turn.
 `drain` refuses the last running node of a third domain. `safe-to-stop` also asks for two domains, and `status` says in which to add a node.
 
+At first a founding waited only until every placement was apart. An independent check restored over a slow link, and lost a host while the last copy was under way. Nothing was lost, but it took a salvage. So it now waits for the voters too
+(`SeparationTest.aGroupIsSpreadingUntilTheVoterThatCrowdsItHasGone`).
+
 **What is left.** With one domain away past the grace period and a second lost for good, `recover --gone` is enough only if the directory has five members, and the first had just one of them. Otherwise the directory has dropped its absent voters (R9),
 and it is [last-of-directory-needs-salvage](last-of-directory-needs-salvage.md). That salvage loses no shard's write. So does one after a domain is lost in the moment when a group has four voters, two of them there, though it can't prove that.
 

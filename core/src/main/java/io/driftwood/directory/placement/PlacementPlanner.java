@@ -143,13 +143,22 @@ public final class PlacementPlanner {
         return model.separation.needs(model.node(id));
     }
 
-    /** Whether a domain has a majority of some group, and there is room to move a member out of it. */
-    public static boolean canSpreadFurther(ClusterMap map, NodeObservations seen) {
+    /** Whether some group depends on one domain, and a move that would end that is under way or has room to begin. */
+    public static boolean isSpreading(ClusterMap map, NodeObservations seen) {
         PlacementModel model = new PlacementModel(map, seen);
         return Stream.concat(Stream.of(model.directory), model.shards.stream())
-                .filter(group -> model.separation.isCrowded(group) && first(group, NodeModel::isLeaving) == null)
-                .anyMatch(group ->
-                        group.members.stream().anyMatch(member -> Balancer.furtherApart(model, group, member) != null));
+                .filter(group -> group.open && first(group, NodeModel::isLeaving) == null)
+                .anyMatch(group -> isSpreading(model, group));
+    }
+
+    private static boolean isSpreading(PlacementModel model, GroupModel group) {
+        // A move may hand the lead over, and only a leader says who votes.
+        if (!group.isLed()) return !model.separation.levels().isEmpty();
+        List<NodeModel> voters =
+                model.membersAndVoters(group).stream().filter(group::votes).toList();
+        if (!group.members.containsAll(voters) && model.separation.needOneDomain(voters)) return true;
+        return model.separation.isCrowded(group)
+                && group.members.stream().anyMatch(member -> Balancer.furtherApart(model, group, member) != null);
     }
 
     /** The nodes for a group that goes on from its last member: that one's, and others to make three, if they can be kept apart. */
@@ -350,7 +359,7 @@ public final class PlacementPlanner {
         int size = directory.members.size();
         int wanted = suitsFullDirectory() ? DIRECTORY_MEMBERS : REPLICATION_FACTOR;
         // The data that a cluster is founded on may list more members than a group should have.
-        if (size > DIRECTORY_MEMBERS || (size > wanted && model.separation.needsOneDomain(directory)))
+        if (size > DIRECTORY_MEMBERS || (size > wanted && model.separation.needOneDomain(directory.members)))
             shrink(directory);
         if (size >= wanted) return;
         new Targets(model, directory, null)

@@ -97,11 +97,9 @@ final class Separation {
         return !levels.stream().allMatch(level -> isSpread(group.members, level));
     }
 
-    /** Whether it would have no majority without some one domain. */
-    boolean needsOneDomain(GroupModel group) {
-        return levels.stream()
-                .anyMatch(level ->
-                        group.members.stream().anyMatch(member -> !isSpread(with(group.members, member), level)));
+    /** Whether they would have no majority without some one domain. */
+    boolean needOneDomain(List<NodeModel> nodes) {
+        return levels.stream().anyMatch(level -> nodes.stream().anyMatch(node -> !isSpread(with(nodes, node), level)));
     }
 
     /** How many of a new shard's members these nodes could keep apart. */

@@ -39,6 +39,9 @@ final class ObedientCluster implements NodeObservations {
     /** By node. Nothing is known of the others' disks. */
     final Map<Integer, Long> disks = new HashMap<>();
 
+    /** By group, for those that have yet to do as they are told. */
+    final Map<Integer, int[]> voters = new HashMap<>();
+
     final Set<Integer> refusing = new HashSet<>();
 
     /** The limits of leaders that have yet to hear of the latest map. */
@@ -161,6 +164,7 @@ final class ObedientCluster implements NodeObservations {
 
     @Override
     public int[] voters(ShardEntry group) {
+        if (voters.containsKey(group.id())) return voters.get(group.id());
         long up = Arrays.stream(group.nodes())
                 .filter(node -> !down.containsKey(node))
                 .count();

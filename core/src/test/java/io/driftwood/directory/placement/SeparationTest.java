@@ -9,6 +9,7 @@ import io.driftwood.directory.NodeObservations.Liveness;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.ShardEntry;
 import io.driftwood.wire.Site;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -142,6 +143,17 @@ class SeparationTest {
                         .toList(),
                 6);
         assertEquals(3, requireNonNull(cluster.settle().map.shard(1)).nodes().length);
+    }
+
+    @Test
+    void aGroupIsSpreadingUntilTheVoterThatCrowdsItHasGone() {
+        ObedientCluster cluster = cluster(6);
+        ShardEntry shard = new ShardEntry(1, new int[] {1, 2, 3}, true, MB);
+        cluster.map = cluster.map.withShards(List.of(shard), 6);
+        for (int[] voters : new int[][] {{1, 2, 4}, {}, {1, 2, 4, 3}, {1, 2, 3}}) {
+            cluster.voters.put(1, voters);
+            assertEquals(!Arrays.equals(voters, shard.nodes()), PlacementPlanner.isSpreading(cluster.map, cluster));
+        }
     }
 
     @Test

@@ -39,12 +39,18 @@ class RestoreOnSharedDomainsTest extends RestoreCase {
 
             ClusterMap map = cluster.map();
             map.groups().forEach(group -> {
-                List<String> domains = IntStream.of(group.nodes())
-                        .mapToObj(node -> requireNonNull(map.node(node)).site().domain(Site.Level.ZONE))
-                        .toList();
-                assertTrue(domains.stream().allMatch(domain -> domain.matches("\\w+ [abc]")), domains::toString);
-                assertTrue(GroupPlacement.isSpread(domains), "group " + group.id() + " is in " + domains);
+                assertSpread(map, IntStream.of(group.nodes()).boxed().toList());
+                Machine leader = requireNonNull(cluster.leaderOf(group.id()));
+                assertSpread(map, requireNonNull(leader.member(group.id())).voters());
             });
         }
+    }
+
+    private static void assertSpread(ClusterMap map, List<Integer> nodes) {
+        List<String> domains = nodes.stream()
+                .map(node -> requireNonNull(map.node(node)).site().domain(Site.Level.ZONE))
+                .toList();
+        assertTrue(domains.stream().allMatch(domain -> domain.matches("\\w+ [abc]")), domains::toString);
+        assertTrue(GroupPlacement.isSpread(domains), domains::toString);
     }
 }
