@@ -691,3 +691,12 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [repair-fills-one-node](repair-fills-one-node.md) | one death filled a node, and allocations failed in a cluster that was half full | fixed |
 | [repair-puts-majority-on-one-host](repair-puts-majority-on-one-host.md) | a repair put two replicas on one host, whose loss then lost confirmed writes | fixed |
 | [peek-expires-during-receive](peek-expires-during-receive.md) | a peek that was taken before a long receive was refused afterwards | fixed |
+| [expect-lets-older-program-undo-a-write](expect-lets-older-program-undo-a-write.md) | `expect` passed though a newer program had written | fixed |
+| [import-invents-coded-value](import-invents-coded-value.md) | an export that was imported unchanged could not be read | fixed |
+| [import-keeps-repeated-map-key](import-keeps-repeated-map-key.md) | an index found a value that Java could not see | fixed |
+| [import-stores-unreadable-integer](import-stores-unreadable-integer.md) | a few bytes stood for megabytes | fixed |
+| [partial-write-changes-record](partial-write-changes-record.md) | a write of one component changed the record, and dropped the rest | fixed |
+| [refused-by-dropped-index](refused-by-dropped-index.md) | an index that had been dropped went on refusing a long key | fixed |
+| [repeated-map-key-spoils-export](repeated-map-key-spoils-export.md) | `import` refused what `scan` had printed | fixed |
+| [retired-component-blocks-python](retired-component-blocks-python.md) | Python was refused a change that Java could make | fixed |
+| [widened-makes-other-field-unreadable](widened-makes-other-field-unreadable.md) | one option lifted the limit of every number | fixed |

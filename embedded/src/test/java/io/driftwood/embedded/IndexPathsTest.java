@@ -291,4 +291,17 @@ class IndexPathsTest extends IndexCase {
         }));
         assertEquals(List.of("first"), program.find(byCustomer, made));
     }
+
+    @Immutable
+    record Titled(String title) {}
+
+    @Test
+    void aKeyThatWasTooLongIsTakenOnceAnotherProgramHasDroppedTheIndex() {
+        Program<Titled> writer = open(Titled.class, Index.of("title", String.class, Titled::title));
+        Titled tooLong = new Titled("x".repeat(1100));
+        assertThrows(BadArgumentException.class, () -> writer.put("a", tooLong));
+        assertTrue(open(Titled.class).map().dropIndex("title"));
+        writer.put("a", tooLong);
+        assertEquals(tooLong, writer.map().get(writer.scope(), "a"));
+    }
 }
