@@ -37,7 +37,7 @@ def whole_job(scope: Scope) -> dict[str, Any]:
 def test_a_record_that_is_moved_or_forwarded_is_whole(new_map: NewMap, scope: Scope, options: dict[str, bool]) -> None:
     older = make_dataclass("Job", [("order", str), ("leg", Leg)], **options)
     jobs, channel = new_map("jobs"), scope.open_channel(2)
-    jobs.put_all(scope, {"a": whole_job(scope), "other": {"holds": ["its own"]}})
+    jobs.put_all(scope, {"a": whole_job(scope), "other": {"order": "LF-2"}})
     whole, job = jobs.get(scope, "a"), scope.get(jobs.handle(scope, "a"), older)
     jobs.put_all(scope, {"new": job})
     jobs.put(scope, "other", job)
@@ -59,6 +59,42 @@ def test_a_changed_instance_keeps_its_own_and_a_constructed_one_inherits(new_map
     assert scope.get(vessel)["legs"] == [{"from": "Hull", "to": "Oslo", "hours": 3}]
     jobs.put(scope, "b", replace(job, order="LF-2"))
     assert scope.get(jobs.handle(scope, "b"))["holds"] == ["its own"]
+
+
+def test_one_that_is_put_back_keeps_what_others_have_written_since(new_map: NewMap, scope: Scope) -> None:
+    jobs = new_map("jobs", Job)
+    jobs.put(scope, "a", whole_job(scope))
+    readings = [jobs.get(scope, "a"), jobs.get_all(scope, ["a"])["a"], next(jobs.scan(scope)).value]
+    for job, holds in zip(readings, (["customs"], [], ["customs"]), strict=True):
+        jobs.put(scope, "a", {"holds": holds})
+        job.order = "changed"
+        jobs.put(scope, "a", job)
+        assert scope.get(jobs.handle(scope, "a")).items() >= {"order": "changed", "holds": holds}.items()
+    jobs.remove(scope, "a")
+    jobs.put(scope, "a", readings[0])
+    assert scope.get(jobs.handle(scope, "a"))["holds"] == ["explosive"]
+
+
+def test_what_it_carries_replaces_no_other_data(new_map: NewMap, scope: Scope) -> None:
+    jobs = new_map("jobs", Job)
+    jobs.put_all(scope, {"a": whole_job(scope), "b": {"holds": ["its own"]}, "bare": {}})
+    job = jobs.get(scope, "a")
+    jobs.put(scope, "a", {"leg": {"hours": 4}})
+    for key, value in (("b", jobs.get(scope, "bare")), ("b", job), ("a", job)):
+        with pytest.raises(driftwood.WrongTypeError, match="newer data"):
+            jobs.put(scope, key, value)
+
+
+def test_changed_elements_keep_their_own_unless_others_have_changed_them(scope: Scope) -> None:
+    older = make_dataclass("Vessel", [("legs", list[Leg])])
+    vessel = scope.create({"@type": "Vessel", "legs": [{"to": "Hull", "hours": hours} for hours in (1, 2, 3)]})
+    legs = scope.get(vessel, older).legs
+    legs[0].to = legs[2].to = "Oslo"
+    scope.set(vessel, legs=legs[::-1])
+    assert [(leg["to"], leg["hours"]) for leg in scope.get(vessel)["legs"]] == [("Oslo", 3), ("Hull", 2), ("Oslo", 1)]
+    scope.set(vessel, legs=[leg | {"hours": 9} for leg in scope.get(vessel)["legs"]])
+    with pytest.raises(driftwood.WrongTypeError, match="would lose"):
+        scope.set(vessel, legs=legs)
 
 
 def test_its_handles_outlast_their_scope_only_where_the_key_still_has_them(

@@ -5,7 +5,7 @@ import re
 import sys
 import typing
 import weakref
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from functools import partial
 from types import UnionType
 from typing import Any
@@ -105,5 +105,16 @@ def _references_to(entry: tuple[Any, Any]) -> int:
     return sys.getrefcount(entry[0])
 
 
+@dataclasses.dataclass(slots=True)
+class Rest:
+    """The components that an instance was read with, and that its class has no field for."""
+
+    json: dict[str, Any]
+    as_in_dict: Callable[[dict[str, Any]], dict[str, Any]]
+    source: Any = None
+    """For a map's value, what stands for that map."""
+    key: Any = None
+
+
 lacking = Remembered()
-"""For each instance that was read, what gives the components that its class has no field for, as a dict has them."""
+"""The `Rest` of each instance that has one."""

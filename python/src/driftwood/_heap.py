@@ -42,7 +42,7 @@ def connect(
     name: what `driftwood programs` shows.
     deadline: how many seconds a call may take.
     lease: for how many seconds the cluster waits for a gateway that is silent, if not as long as it has room to.
-    widened: whether to write numbers that are too large for the types that the heap first heard of.
+    widened: whether to write numbers that are too large for a type that only programs before 0.3.0 have declared.
     command: the `driftwood` command. By default DRIFTWOOD_COMMAND, or the one on the PATH.
     """
     options = {

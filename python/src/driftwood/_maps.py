@@ -7,7 +7,7 @@ from itertools import repeat
 from typing import Any, Generic, NamedTuple, Self, TypeVar
 
 from . import _times
-from ._classes import check_is_record
+from ._classes import check_is_record, lacking
 from ._gateway import unchanged
 from ._handles import Handle
 from ._iterators import Unbroken
@@ -50,7 +50,7 @@ class Range:
 class _Opened:
     """A map as one gateway has it."""
 
-    def __init__(self, values: Values, wire: dict[str, Any], record: Any) -> None:
+    def __init__(self, values: Values, wire: dict[str, Any], where: str | Handle, record: Any) -> None:
         self.values = values
         self.gateway = values.link.gateway
         self.number: int = wire["map"]
@@ -59,17 +59,33 @@ class _Opened:
         self.many = values.read.records(wire["valueType"], record)
         self.value = keeping_none(values.read.record(wire["valueType"], record))
         self.write_key = values.write.key(wire["keyType"])
-        self.write = values.write.entry(wire["valueType"], record)
+        self._write = values.write.entry(wire["valueType"], record)
+        self._source = (values.link.cluster, where)
+        self._has_classes = record is not dict
+
+    def were_read(self, keys: Iterable[Any], values: Iterable[Any]) -> None:
+        if self._has_classes:
+            for key, value in zip(keys, values, strict=True):
+                if rest := lacking.get(value):
+                    rest.source, rest.key = self._source, key
+
+    def write(self, what: str, key: Any, value: Any) -> Any:
+        """An instance that goes back where it was read leaves the components that it lacks as they are by now."""
+        written, rest = self._write(what, value), lacking.get(value)
+        if rest and rest.source == self._source and self.write_key(rest.key) == self.write_key(key):
+            written["@putBack"] = True
+        return written
 
     def entries(self, rows: list[Any]) -> list[Entry[Any]]:
         if not rows:
             return []
         keys, handles, values = zip(*rows, strict=True)
         columns = (
-            keys if self.key is unchanged else map(self.key, keys),
+            keys if self.key is unchanged else list(map(self.key, keys)),
             self.many(list(values)),
             map(self.values.link.handle, handles),
         )
+        self.were_read(*columns[:2])
         return list(map(tuple.__new__, repeat(Entry), zip(*columns, strict=True)))
 
 
@@ -94,7 +110,7 @@ class HeapMap(Generic[V]):
         wire = link.gateway.call("map.open", {"heap": link.number, **where})
         if wire is None:
             raise BadArgumentError(f"there is no root {self._where!r}. A Java program makes a map, by opening it")
-        return _Opened(values, wire, self._record)
+        return _Opened(values, wire, self._where, self._record)
 
     def _for(self, context: Context) -> _Opened:
         if not isinstance(context, Context):
@@ -129,6 +145,7 @@ class HeapMap(Generic[V]):
         """A copy of the key's value, or None if it has none."""
         opened = self._for(context)
         value: V | None = opened.value(context._call("map.get", map=opened.number, key=opened.write_key(key)))
+        opened.were_read((key,), (value,))
         return value
 
     def get_all(self, context: Context, keys: Iterable[Any]) -> dict[Any, V]:
@@ -136,6 +153,7 @@ class HeapMap(Generic[V]):
         opened, asked = self._for(context), list(keys)
         written = list(map(opened.write_key, asked))
         found = opened.many(context._call("map.getAll", map=opened.number, keys=written))
+        opened.were_read(asked, found)
         if len(set(asked)) < len(asked):
             asked = _told_apart(asked, written, found)
         return {key: value for key, value in zip(asked, found, strict=True) if value is not None}
@@ -153,13 +171,15 @@ class HeapMap(Generic[V]):
 
     def put(self, context: Scope | Transaction, key: Any, value: V | Mapping[str, Any] | Handle) -> Handle | None:
         """Makes a new object of the value, and gives the one that it replaces. What the value leaves out is kept."""
-        return self._displace(context, "map.put", key, value=self._for(context).write("value", value))
+        return self._displace(context, "map.put", key, value=self._for(context).write("value", key, value))
 
     def put_if_absent(
         self, context: Scope | Transaction, key: Any, value: V | Mapping[str, Any] | Handle
     ) -> Handle | None:
         """Gives the object that was there, or None if this one went in."""
-        return self._displace(context, "map.put", key, value=self._for(context).write("value", value), ifAbsent=True)
+        return self._displace(
+            context, "map.put", key, value=self._for(context).write("value", key, value), ifAbsent=True
+        )
 
     def remove(self, context: Scope | Transaction, key: Any) -> Handle | None:
         """Gives the object that was there."""
@@ -176,7 +196,7 @@ class HeapMap(Generic[V]):
         """In a scope each entry is a put of its own, so a failure may be a `PartlyDoneError`."""
         opened = self._for(context)
         keys = list(map(opened.write_key, entries))
-        values = [opened.write(str(key), value) for key, value in zip(keys, entries.values(), strict=True)]
+        values = [opened.write(str(wire), *entry) for wire, entry in zip(keys, entries.items(), strict=True)]
         context._write("map.putAll", map=opened.number, keys=keys, values=values)
 
     def expect(self, tx: Transaction, key: Any, handle: Handle | None) -> None:

@@ -10,7 +10,7 @@ from operator import itemgetter
 from typing import Any
 
 from . import _simple, _times
-from ._classes import TYPE, Plan, choices_in, heap_name, hints_in, is_name_of, lacking, records_in
+from ._classes import TYPE, Plan, Rest, choices_in, heap_name, hints_in, is_name_of, lacking, records_in
 from ._declarations import Declarations, Type
 from ._gateway import unchanged
 from .errors import DeclarationError, WrongTypeError
@@ -74,7 +74,8 @@ class Readers:
         def remembering(records: list[Any]) -> list[Any]:
             instances = construct(convert(records))
             for instance, members in zip(instances, records, strict=True):
-                lacking.put(instance, (as_in_dict, {each: members[each] for each in plan.lacking if each in members}))
+                rest = {each: members[each] for each in plan.lacking if each in members}
+                lacking.put(instance, Rest(rest, as_in_dict))
             return instances
 
         return remembering

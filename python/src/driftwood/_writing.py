@@ -31,16 +31,13 @@ class Writers:
         return self._checked(what, partial(self._record, ANY, ()), value)
 
     def entry(self, place: str, hint: Any) -> Callable[[str, Any], Any]:
-        """For a map's values. The gateway is told what one only carries along, as a derived component may be stale."""
+        """For a map's values, which may be given by their handles."""
         write_record = partial(self._record, place, tuple(records_in(hint)))
 
         def write(what: str, value: Any) -> Any:
             if isinstance(value, Handle):
                 return self._declared.link.number_of(value)
-            members = self._checked(what, write_record, value)
-            if rest := lacking.get(value):
-                members[CARRIED] = list(rest[1])
-            return members
+            return self._checked(what, write_record, value)
 
         return write
 
@@ -127,10 +124,11 @@ class Writers:
 
         def write(instance: Any) -> Any:
             members = {name: getattr(instance, field) for field, name in fields}
-            if rest := lacking.get(instance):
-                as_in_dict, json = rest
-                members = as_in_dict(json) | members
-            return _members(writers, record, "component", members) | marks
+            rest = lacking.get(instance)
+            if rest is None:
+                return _members(writers, record, "component", members) | marks
+            whole = _members(writers, record, "component", rest.as_in_dict(rest.json) | members)
+            return whole | marks | {CARRIED: list(rest.json)}
 
         return write
 
@@ -146,10 +144,12 @@ class Writers:
     def _of_dicts(self, place: str, word: str | None) -> Convert:
         """One that has no name is of the record that it replaces, which only the gateway will know."""
         records = self._declared.records_for(place) if word is None else [self._named(place, word)]
-        choices: dict[str, list[Convert]] = {}
+        types: dict[str, list[Type]] = {}
         for record in records:
-            for name, write in self._components(record, {}).items():
-                choices.setdefault(name, []).append(write)
+            for name, of in self._declared.records[record].items():
+                if of not in types.setdefault(name, []):
+                    types[name].append(of)
+        choices = {name: list(map(self._writer, each)) for name, each in types.items()}
         writers = {name: each[0] if len(each) == 1 else partial(_agreed, each) for name, each in choices.items()}
         return partial(_members, writers | {TYPE: _simple.WRITERS["String"]}, " or ".join(records), "component")
 
@@ -170,11 +170,12 @@ def _members(writers: dict[str, Convert], owner: str, member: str, value: Mappin
 
 
 def _agreed(writers: list[Convert], value: Any) -> Any:
-    """For a component that several records have."""
-    first = writers[0](value)
-    if any(write(value) != first for write in writers[1:]) and value == value:
-        raise Mistake(f'its type depends on the record, so name that with a member "{TYPE}"')
-    return first
+    """For a component that several records have, with different types."""
+    with contextlib.suppress(Mistake):
+        first, *others = (write(value) for write in writers)
+        if all(each is first or each == first for each in others):
+            return first
+    raise Mistake(f'its type depends on the record, so name that with a member "{TYPE}"')
 
 
 def _each(write: Convert, values: Iterable[Any]) -> list[Any]:

@@ -28,9 +28,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One call on a map that is open. */
 final class CallOnMap {
-    /** Names the components of a value that its caller has no place for, and only sends back as it read them. */
-    private static final String CARRIED = "@carried";
-
     private final RpcCall call;
     private final Work work;
     private final Opened opened;
@@ -131,15 +128,7 @@ final class CallOnMap {
     }
 
     private PlainRecord record(String what, Object key, @Nullable Object json) {
-        ValueReader reader = work.reader(handlesFor(key));
-        if (json instanceof Map<?, ?> members && members.remove(CARRIED) instanceof List<?> carried) {
-            // The caller may have changed what a derived one comes from.
-            Map<?, ?> own = new HashMap<>(members);
-            carried.forEach(own::remove);
-            map.checkIndexesTake(work.context(), null, reader.record(what, map.valueType, own));
-            return reader.record(what, map.valueType, members);
-        }
-        PlainRecord value = reader.record(what, map.valueType, json);
+        PlainRecord value = work.reader(handlesFor(key)).record(what, map.valueType, json);
         map.checkIndexesTake(work.context(), null, value);
         return value;
     }

@@ -90,7 +90,7 @@ record OddJson(SplittableRandom random) {
 
     private static final List<String> OTHERS =
             words("null true false [] {} [[]] [null] {\"@type\":null} {\"@type\":1} {\"@bytes\":1}"
-                    + " {\"@knows\":[]} {\"@handle\":[1,2,3]}");
+                    + " {\"@knows\":[]} {\"@type\":\"Bulk\",\"@carried\":[null]} {\"@handle\":[1,2,3]}");
 
     private static List<String> words(String text) {
         return List.of(text.split("\\s+", -1));

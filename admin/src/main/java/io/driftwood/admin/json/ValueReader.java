@@ -35,6 +35,10 @@ public record ValueReader(KnownTypes known, boolean isWidened, boolean marksByte
     /** An object of the records that a writer knows of, each with an array of the components that it knows. See {@link Naming}. */
     private static final String KNOWS = "@knows";
 
+    private static final String CARRIED = "@carried";
+    private static final String PUT_BACK = "@putBack";
+    private static final Set<String> MARKS = Set.of(Json.TYPE, KNOWS, CARRIED, PUT_BACK);
+
     private static final int MAX_SHOWN_CHARS = 60;
 
     /** Finds the handle that something stands for. */
@@ -145,7 +149,7 @@ public record ValueReader(KnownTypes known, boolean isWidened, boolean marksByte
             List<@Nullable Object> values =
                     new ArrayList<>(Collections.nCopies(record.types().size(), PlainRecord.LEFT_OUT));
             members.forEach((name, member) -> {
-                if (name.equals(Json.TYPE) || name.equals(KNOWS)) return;
+                if (MARKS.contains(name)) return;
                 int at = record.positionOf((String) name);
                 if (at < 0)
                     throw Mistake.unknown(
@@ -153,8 +157,23 @@ public record ValueReader(KnownTypes known, boolean isWidened, boolean marksByte
                             record.components().stream().map(Component::name).toList());
                 values.set(at, within(name, record.types().get(at), member));
             });
-            return new PlainRecord(
-                    types, record, new Naming(members.containsKey(Json.TYPE), knownIn(members.get(KNOWS))), values);
+            var naming = new Naming(
+                    members.containsKey(Json.TYPE),
+                    knownIn(members.get(KNOWS)),
+                    carriedIn(members),
+                    members.containsKey(PUT_BACK));
+            return new PlainRecord(types, record, naming, values);
+        }
+
+        private static Set<String> carriedIn(Map<?, ?> members) {
+            Object json = members.get(CARRIED);
+            if (json == null) return Set.of();
+            if (!(json instanceof List<?> names)
+                    || !members.containsKey(Json.TYPE)
+                    || !names.stream().allMatch(name -> members.containsKey(name) && !MARKS.contains(name)))
+                throw Mistake.expected("an array of a named record's components", json)
+                        .inside(CARRIED);
+            return names.stream().map(String::valueOf).collect(Collectors.toSet());
         }
 
         private static @Nullable Map<String, Set<String>> knownIn(@Nullable Object json) {

@@ -73,6 +73,7 @@ record Choice(HeapType place, Map<String, Components> records) implements Struct
                 next = written.inPlaceOf(old.known().get(), componentsOf(stored));
             }
             if (name.equals(next.record().name())) before = componentsOf(stored);
+            if (next.carriesOver(before)) throw Structure.wasReadWithLess(name);
         }
         return place.nest(next.record().name(), Components.of(next.record()).over(before, next.parts, false));
     }

@@ -98,6 +98,7 @@ record Components(String name, Supplier<KnownRecord> known) implements Structure
     @Override
     public boolean hasLeftOut(Object stored, Partial written) {
         List<?> old = (List<?>) stored;
+        if (written.carriesOver(old)) return true;
         for (KnownRecord.Member member : known.get().members()) {
             Object given = written.parts.get(member.position());
             Object was = member.isRetired() ? null : member.plainIn(old);

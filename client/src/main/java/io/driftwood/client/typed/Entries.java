@@ -124,10 +124,19 @@ record Entries(Structure keys, @Nullable Structure values, boolean isList) imple
         return false;
     }
 
+    /** Whether a new entry was read with all that this one has and its writer does not know of, as when it is this one with a change. */
+    private boolean isCarriedOn(List<?> stored, List<List<?>> next, Matching matching) {
+        return IntStream.range(0, next.size())
+                .anyMatch(entry -> matching.sourceOf(entry) == Matching.NEW
+                        && next.get(entry).get(width() - 1) instanceof Partial read
+                        && read.carriesAny()
+                        && !leavesOut(stored, next.get(entry)));
+    }
+
     /** An entry that was given in part may be one that has gone, with a change, or another that it matches just as well. */
     private void refuseLeftOut(List<List<?>> old, List<List<?>> next, Matching matching) {
         int[] gone = IntStream.range(0, old.size())
-                .filter(at -> !matching.isTaken(at))
+                .filter(at -> !matching.isTaken(at) && !isCarriedOn(old.get(at), next, matching))
                 .toArray();
         for (int entry = 0; entry < next.size(); entry++) {
             List<?> given = next.get(entry);

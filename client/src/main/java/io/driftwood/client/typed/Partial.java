@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>A record with no name is of the record that it replaces.
  *   <li>One that names another record inherits nothing. If it is not whole, it may be meant as a change, so it must drop no data.
  *   <li>If its writer says what it knows, that decides instead, as a program's classes do.
+ *   <li>A component that its writer only carries along never takes the place of other data.
  * </ol>
  */
 final class Partial {
@@ -63,6 +64,21 @@ final class Partial {
 
     boolean isNamed() {
         return naming.isNamed();
+    }
+
+    boolean carriesAny() {
+        return !naming.carried().isEmpty();
+    }
+
+    /** Whether a value of the same record has other data in a component that this only carries along. */
+    boolean carriesOver(List<?> stored) {
+        for (String name : naming.carried()) {
+            KnownRecord.Member member = requireNonNull(record().member(name));
+            Object given = parts.get(member.position());
+            if (member.hasDataIn(stored)
+                    && !member.structure().matches(member.plainIn(stored), given, Structure.Sight.WHOLE)) return true;
+        }
+        return false;
     }
 
     List<?> finish(List<?> completed) {

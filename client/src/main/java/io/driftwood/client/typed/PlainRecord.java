@@ -44,7 +44,9 @@ public final class PlainRecord implements Classless {
     /** Whether it has a value of its own for the component. */
     public boolean gives(String component) {
         int position = type.positionOf(component);
-        return position >= 0 && values.get(position) != LEFT_OUT;
+        return position >= 0
+                && values.get(position) != LEFT_OUT
+                && !naming.carried().contains(component);
     }
 
     static boolean gives(Draft draft, String component) {
@@ -55,6 +57,7 @@ public final class PlainRecord implements Classless {
     /** Whether it is the same whatever it replaces: neither it nor any record within it leaves out a component, or which record it is. */
     public boolean isWhole() {
         return !Partial.isAmong(given().parts)
+                && naming.carried().isEmpty()
                 && (naming.isNamed() || types.recordsFor(type.name()).size() == 1);
     }
 
@@ -133,6 +136,8 @@ public final class PlainRecord implements Classless {
     }
 
     private Draft draft(@Nullable View old, List<?> before) {
+        boolean keepsCarried = old != null && naming.isPutBack();
+        if (!keepsCarried && given().carriesOver(before)) throw Structure.wasReadWithLess(type.name());
         int refs = old == null ? 0 : old.refCount();
         int longs = old == null ? 0 : old.longCount();
         int bytes = old == null ? 0 : old.bytesCount();
@@ -150,6 +155,8 @@ public final class PlainRecord implements Classless {
         Slot.Sink sink = new RecordLayout.DraftSink(draft);
         for (int at = 0; at < values.size(); at++) {
             if (values.get(at) == LEFT_OUT) continue;
+            if (keepsCarried
+                    && naming.carried().contains(type.components().get(at).name())) continue;
             PlainField field = new PlainField(types, type, at);
             field.store(
                     field.over(given().parts.get(at), old != null && field.isMerged() ? before.get(at) : null), sink);
