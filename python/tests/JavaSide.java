@@ -1,9 +1,14 @@
 import io.driftwood.admin.local.ClusterPlan;
 import io.driftwood.admin.local.LocalCluster;
 import io.driftwood.admin.local.LocalViewServer;
+import io.driftwood.client.Draft;
 import io.driftwood.client.Driftwood;
 import io.driftwood.client.DriftwoodException;
 import io.driftwood.client.ObjectId;
+import io.driftwood.client.Place;
+import io.driftwood.client.Roots;
+import io.driftwood.client.Scope;
+import io.driftwood.client.View;
 import io.driftwood.client.collections.HeapMap;
 import io.driftwood.client.collections.HeapSortedMap;
 import io.driftwood.client.collections.Index;
@@ -15,6 +20,7 @@ import io.driftwood.client.typed.Schema;
 import io.driftwood.client.typed.TypedScope;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -45,6 +51,11 @@ public class JavaSide {
     record Leg(String from, String to, long hours) {}
     record Berth(String port, Side side) {}
     record Vessel(String name, long bookedSlots, int decks, boolean cancelled, List<Leg> legs, Handle<Vessel> sister) {}
+    record Call(String port, Handle<Vessel> vessel) {}
+    record Route(List<Call> calls) {}
+    @HeapName("Fare") record Fare(long slots, int cents) {}
+    @HeapName("Fare") record WiderFare(long slots, long cents) {}
+
     record Hold(Cargo cargo) {}
     record Note(String text) {}
 
@@ -111,7 +122,7 @@ public class JavaSide {
         this.cluster = cluster;
         heap = Driftwood.connect(cluster.options().deadline(Duration.ofSeconds(30)));
         schema = Schema.declare(heap, Everything.class, Order.class, Parcel.class, Note.class, Sealed.class, Crate.class,
-                Account.class, Transfer.class, Job.class, Hold.class);
+                Account.class, Transfer.class, Job.class, Hold.class, Route.class);
         everything = HeapMap.open(schema, "everything", String.class, Everything.class);
         accounts = HeapMap.open(schema, "accounts", Long.class, Account.class);
         transfers = HeapMap.open(schema, "transfers", String.class, Transfer.class);
@@ -161,6 +172,14 @@ public class JavaSide {
                 case "newer-pallets" -> HeapMap.open(Schema.declare(heap, NewerPallet.class), words[1], String.class, NewerPallet.class,
                         Index.of("port", String.class, NewerPallet::port), Index.of("surcharge", Long.class, NewerPallet::surcharge),
                         Index.of("grade", Grade.class, NewerPallet::grade), Index.derived("derived", Long.class, NewerPallet::surcharge)).close();
+                case "unnoted-fare" -> {
+                    Schema.declare(heap, Fare.class);
+                    Schema wider = Schema.declare(heap, WiderFare.class);
+                    try (var fares = HeapMap.open(wider, words[1], String.class, WiderFare.class)) {
+                        fares.put(wider.in(scope.raw()), "f", new WiderFare(1, 5_000_000_000L));
+                    }
+                    dropNotesOfFare(scope.raw());
+                }
                 case "equals" -> { return EVERYTHING.equals(everything.get(scope, words[1])); }
                 case "survives" -> {
                     for (long until = cluster.status().fullCycles() + 4; cluster.status().fullCycles() < until; Thread.sleep(20))
@@ -188,6 +207,14 @@ public class JavaSide {
             }
             return "done";
         }
+    }
+
+    /** Release 0.2.0 noted no widths. */
+    void dropNotesOfFare(Scope scope) {
+        View types = scope.read(scope.getRoot(Roots.TYPES));
+        byte[][] lines = new byte[types.bytesCount()][];
+        Arrays.setAll(lines, line -> types.getString(line).replaceAll(";Fare cents [^;]*", "").getBytes(StandardCharsets.UTF_8));
+        scope.compareAndSetTypes(types.ref(), scope.allocate(Place.onShard(heap.rootShard()), Draft.of(types.type()).bytes(lines)));
     }
 
     void tell() {

@@ -5,7 +5,7 @@ from dataclasses import dataclass, make_dataclass, replace
 from typing import Any
 
 import pytest
-from records import NewMap, Vessel
+from records import Java, NewMap, Vessel
 
 import driftwood
 from driftwood import Heap, Scope, _classes
@@ -110,6 +110,25 @@ def test_its_handles_outlast_their_scope_only_where_the_key_still_has_them(
         assert scope.get(jobs.handle(scope, "a"))["vessel"] == whole["vessel"]
         with pytest.raises(driftwood.ClosedError):
             jobs.put(scope, "b", job)
+
+
+def test_so_do_those_of_a_nested_one_that_is_set_where_it_was(heap: Heap, scope: Scope) -> None:
+    call, vessel = make_dataclass("Call", [("port", str)]), scope.create(Vessel("Larch"))
+    route = scope.create({"@type": "Route", "calls": [{"port": "Oslo", "vessel": vessel}]})
+    with heap.scope() as earlier:
+        calls = earlier.get(route, make_dataclass("Route", [("calls", list[call])])).calls
+    scope.set(route, calls=[*calls, call("Kiel")])
+    assert scope.get(route)["calls"] == [{"port": "Oslo", "vessel": vessel}, {"port": "Kiel", "vessel": None}]
+
+
+def test_a_number_that_is_only_carried_along_may_have_been_widened(java: Java, name: str) -> None:
+    java(f"unnoted-fare {name}")
+    with driftwood.connect(deadline=30) as heap, heap.scope() as scope:
+        fares = heap.map(name, make_dataclass("Fare", [("slots", int)]))
+        with pytest.raises(driftwood.BadArgumentError, match="too large"):
+            fares.put(scope, "given", {"cents": 5_000_000_000})
+        fares.put(scope, "moved", fares.get(scope, "f"))
+        assert scope.get(fares.handle(scope, "moved"))["cents"] == 5_000_000_000
 
 
 def test_a_derived_component_that_is_only_carried_along_is_not_given(new_map: NewMap, scope: Scope) -> None:

@@ -3,7 +3,6 @@ package io.driftwood.gateway;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonGenerator;
-import io.driftwood.admin.json.Json;
 import io.driftwood.admin.json.ValueReader;
 import io.driftwood.admin.json.ValueWriter;
 import io.driftwood.client.BadArgumentException;
@@ -15,9 +14,7 @@ import io.driftwood.client.typed.Classless;
 import io.driftwood.client.typed.Handle;
 import io.driftwood.client.typed.HeapType;
 import io.driftwood.client.typed.PlainRecord;
-import io.driftwood.gateway.HandleTable.Held;
 import java.io.IOException;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -128,26 +125,11 @@ final class CallOnMap {
     }
 
     private PlainRecord record(String what, Object key, @Nullable Object json) {
-        PlainRecord value = work.reader(handlesFor(key)).record(what, map.valueType, json);
+        var handles =
+                new PresentHandles(work, (writer, out) -> value(writer, map, entries.get(work.context(), key), out));
+        PlainRecord value = work.reader(handles).record(what, map.valueType, json);
         map.checkIndexesTake(work.context(), null, value);
         return value;
-    }
-
-    /** A value that was read in another scope may carry handles that its caller knows nothing of. Those that the key still has will do. */
-    private ValueReader.Handles handlesFor(Object key) {
-        Map<Long, Held> present = new HashMap<>();
-        return (json, target) -> {
-            Long id = HandleTable.idOfStale(call.numbers(), work.table().heap, json);
-            if (id != null && present.isEmpty()) {
-                ValueWriter collector = work.writer((handle, itsTarget, out) -> {
-                    if (!handle.isPending()) present.put(handle.id(), new Held(handle, itsTarget));
-                    out.writeNull();
-                });
-                var _ = Json.text(out -> value(collector, map, entries.get(work.context(), key), out));
-            }
-            Held same = id == null ? null : present.get(id);
-            return work.pointingTo(same != null ? same : work.held(json), target);
-        };
     }
 
     void remove() {

@@ -2,6 +2,7 @@ package io.driftwood.gateway;
 
 import static java.util.Objects.requireNonNull;
 
+import io.driftwood.admin.json.ValueReader;
 import io.driftwood.admin.json.ValueWriter;
 import io.driftwood.client.BadArgumentException;
 import io.driftwood.client.Draft;
@@ -157,7 +158,7 @@ final class ObjectCalls {
         Map<?, ?> given = call.given("values", Map.class);
         given.forEach((name, json) -> {
             fields.add(fieldOf(work, handle, (String) name));
-            values.add(work.reader().value(fields.getLast(), json));
+            values.add(readerFor(work, handle).value(fields.getLast(), json));
         });
         call.write(() -> work.transact(tx -> {
             // A body may catch a refusal and go on, so none of the fields is set before all have been checked.
@@ -165,6 +166,11 @@ final class ObjectCalls {
             for (PlainField field : fields) writes.add(field.setting(tx, handle.ref, values.get(writes.size())));
             writes.forEach(Runnable::run);
         }));
+    }
+
+    private static ValueReader readerFor(Work work, Held object) {
+        return work.reader(new PresentHandles(
+                work, (writer, out) -> writer.object(work.read(object.ref, pathFor(work, object)), HeapType.ANY, out)));
     }
 
     static void add(RpcCall call) {
@@ -190,7 +196,7 @@ final class ObjectCalls {
         Work work = Work.of(call);
         Held handle = work.held(call.json("handle"));
         PlainField field = fieldOf(work, handle, call.text("field"));
-        Object value = work.reader().value(field, call.json("value"));
+        Object value = readerFor(work, handle).value(field, call.json("value"));
         call.write(() -> field.expect(work.tx().raw(), handle.ref, value));
     }
 

@@ -139,6 +139,9 @@ public record ValueReader(KnownTypes known, boolean isWidened, boolean marksByte
         private final HeapTypes types;
         private boolean mayHaveRounded;
 
+        /** Within a carried component. Its numbers were stored, so the type is as wide as they are. */
+        private boolean isCarried;
+
         Pass(HeapTypes types) {
             this.types = types;
         }
@@ -148,6 +151,8 @@ public record ValueReader(KnownTypes known, boolean isWidened, boolean marksByte
             Declared record = members.containsKey(Json.TYPE) ? named(place, members.get(Json.TYPE)) : only(place);
             List<@Nullable Object> values =
                     new ArrayList<>(Collections.nCopies(record.types().size(), PlainRecord.LEFT_OUT));
+            Set<String> carried = carriedIn(members);
+            boolean isAllCarried = isCarried;
             members.forEach((name, member) -> {
                 if (MARKS.contains(name)) return;
                 int at = record.positionOf((String) name);
@@ -155,19 +160,22 @@ public record ValueReader(KnownTypes known, boolean isWidened, boolean marksByte
                     throw Mistake.unknown(
                             record.name() + " has no component called " + shown(name),
                             record.components().stream().map(Component::name).toList());
+                isCarried = isAllCarried || carried.contains(name);
                 values.set(at, within(name, record.types().get(at), member));
             });
+            isCarried = isAllCarried;
             var naming = new Naming(
                     members.containsKey(Json.TYPE),
                     knownIn(members.get(KNOWS)),
-                    carriedIn(members),
+                    carried,
                     members.containsKey(PUT_BACK));
             return new PlainRecord(types, record, naming, values);
         }
 
-        private static Set<String> carriedIn(Map<?, ?> members) {
+        private Set<String> carriedIn(Map<?, ?> members) {
             Object json = members.get(CARRIED);
             if (json == null) return Set.of();
+            if (!marksBytes) throw new Mistake("only a program can say what it carries", false);
             if (!(json instanceof List<?> names)
                     || !members.containsKey(Json.TYPE)
                     || !names.stream().allMatch(name -> members.containsKey(name) && !MARKS.contains(name)))
@@ -230,7 +238,7 @@ public record ValueReader(KnownTypes known, boolean isWidened, boolean marksByte
             return switch (type.form()) {
                 case SIMPLE -> {
                     mayHaveRounded |= type.isRounded();
-                    yield simple(type, json, isWidened);
+                    yield simple(type, json, isWidened || isCarried);
                 }
                 case ENUM -> constant(type, json);
                 case HANDLE -> explained(() -> handles.find(json, type.name()));
