@@ -4,6 +4,8 @@
 views on the way out and `PlainRecord`s on the way in. One JSON codec works from the heap's declarations. Python runs the
 Java client as a child process, and has only numbers for its handles.
 
+How Python converts values, and how it waits for answers, [have changed since](python-by-declaration.md).
+
 ## The problem
 
 Looking through a map, or mending a few of its entries, took a Java program with the application's classes. Optimisers
