@@ -27,6 +27,11 @@ To have that drain wait instead would need a draining node to count while it run
 A dead node that holds nothing does not count, or a cluster of two hosts that had replaced one would make no more shards. Nor is a node whose label was left out a further zone, if its host has one.
 I had first counted it, and a new shard on zones a, b and that one could find no third member that suited both zones and hosts.
 
+## New shards
+
+While a third domain is away, a node that joins gets no shard until it is back. A shard that the heap needs begins with two members. At first that meant only one for a heap that had outgrown the rest.
+An independent check killed a host during `init`, and the cluster never made a shard at all. So until one has opened, the usual number are needed (`LostDomainTest.aClusterThatLosesOneBeforeItHasAShardOpensWithTwoMembersInEach`).
+
 ## What it removed
 
 The directory had its own rule against a majority in one zone, with an exception for a zone that had lost its nodes one by one. That needed `ZoneLosses`, and a record in the map. Both kinds of loss are now treated alike, so the planner

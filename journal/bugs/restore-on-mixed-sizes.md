@@ -17,4 +17,14 @@ The first step that can fail is `status --check`. It did, but said only that the
 
 **What is left to try.** A group can't change its members until two of them hold its state. So the nodes would have to exchange their sizes and their files before the groups are formed. A salvage's `FirstMap` needs the same for a shard with only one copy.
 
+That exchange was then designed, and not built. Before any node carries out the plan, each tells the first its site and sizes. That one deals the shards again, and each new source fetches its file from the old. All save the new plan, and restart on it.
+Reading it against the faults that a founding must survive found three things that need a model first:
+
+- A node whose directory is filled again from the first plan would found a shard on other members, and give it a second past. So the new plan needs a new cluster id, and such a node must be treated as a latecomer.
+- If that node is the first, it would deal again while the rest are running.
+- A node fixes its Java heap and its loops' shards from the plan as it starts, so every restore that is dealt again needs a restart of every node.
+
+Two smaller ways don't reach the test's case, where the source itself is small and its disk has no room to log anything. One is to give a stuck shard a new epoch with larger partners, and the other is to found again on the same sources.
+Until then, list only the large nodes in the plan, and add the small ones once the cluster has opened.
+
 **Test.** `RestoreOnMixedSizesTest.andIfTheyAreSmall` is expected to fail. `smallNodesSayWhatTheyNeedAndTheClusterOpensOnceTheyHaveIt` follows the advice.

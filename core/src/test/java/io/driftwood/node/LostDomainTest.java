@@ -147,6 +147,18 @@ class LostDomainTest {
         assertTrue(cluster.awaitSettled(4).shards().stream().allMatch(shard -> shard.nodes().length == 3));
     }
 
+    @Test
+    void aClusterThatLosesOneBeforeItHasAShardOpensWithTwoMembersInEach() {
+        IntStream.range(0, 3).forEach(this::start);
+        while (cluster.nodes().stream().noneMatch(node -> node.map().nodes().size() == 6)) cluster.run(MS);
+        assertEquals(0, cluster.node("n1").map().rootShard());
+        nodesOf(2).forEach(cluster::kill);
+        cluster.await("a shard", () -> cluster.node("n1").map().rootShard() != 0);
+        assertTrue(cluster.node("n1").map().shards().stream().allMatch(shard -> shard.nodes().length == 2));
+        start(2);
+        assertEquals(List.of(), cluster.awaitSettled(6).problems());
+    }
+
     private void loseOneWhileAway(int away) {
         nodesOf(away).forEach(cluster::kill);
         cluster.run(10 * TestCluster.SETTINGS.graceNs());

@@ -393,8 +393,8 @@ public final class PlacementPlanner {
         int places = model.separation.places(model.usable);
         if (usable < REPLICATION_FACTOR || places < 2) return true;
         // R15. While a third domain is away, a shard is made only if the heap needs it, and begins with two members.
-        int wanted =
-                Math.max(places < REPLICATION_FACTOR ? 0 : usable * shardsPerNode, model.shards.size() + outgrown());
+        boolean canWait = places < REPLICATION_FACTOR && model.base.rootShard() != 0;
+        int wanted = Math.max(canWait ? 0 : usable * shardsPerNode, model.shards.size() + outgrown());
         int fairLoad = Math.ceilDiv(wanted * REPLICATION_FACTOR, usable);
         steps -= steps % REPLICATION_FACTOR; // Stop between trios rather than in the middle of one.
         while (model.shards.size() < wanted && model.hasShardIds()) {
