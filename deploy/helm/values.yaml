@@ -23,6 +23,12 @@ storage:
   size: 24Gi
   className: ""
 
+# The volume at /backups in the pod RELEASE-admin-backups, which outlasts the release. With a size of "" there is neither.
+# By default the class is the nodes'.
+backups:
+  size: 24Gi
+  className: ""
+
 # A tmpfs of each machine's, by which a node notices that its volume is a snapshot. With "" there is no hostPath, and it can't.
 anchors: /dev/shm
 

@@ -14,6 +14,7 @@ CHART = ROOT / "deploy/helm"
 NODES = "app.kubernetes.io/component=node"
 VALUES = (
     "cluster=freight-1,image.repository=driftwood,zones={a,b,c},nodesPerZone=2,storage.className=zonal,"
+    "backups.className=backups,"
     f"dnsCacheSeconds={PROGRAMS_DNS_LAG_S},settings.process-memory=1g,settings.disk=1g,settings.loops=1"
 )
 
@@ -31,10 +32,12 @@ class Cluster:
         self.size = 6
         self.api = ControlPlane()
         self.api.add_storage_class("zonal")
+        self.api.add_storage_class("backups")
         for zone in "abc":
             for number in range(2):
                 self.api.add_machine(f"machine-{zone}{number}", zone)
                 self.api.add_volume(f"volume-{zone}{number}", zone, "zonal")
+        self.api.add_volume("volume-spare", "a", "backups")
         shutil.copytree(max((ROOT / ".driftwood/builds").glob("[0-9]*"), key=os.path.getmtime), IMAGE / "lib")
         command = shutil.copy(ROOT / "driftwood", IMAGE)
         self.kubelet = Kubelet(self.api)

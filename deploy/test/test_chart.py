@@ -1,6 +1,7 @@
 """What docs/operating/kubernetes.md promises."""
 
 import signal
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from functools import partial
@@ -12,6 +13,8 @@ from control_plane import ROOT, run, wait_until
 from sandbox import CORE
 
 UPGRADE = ROOT / "deploy/upgrade"
+REQUIRED = "cluster: freight-1\nimage: {repository: driftwood}\nzones: [a, b, c]\n"
+GRACE_S = 30
 
 
 @pytest.fixture(scope="session")
@@ -66,6 +69,39 @@ def test_an_upgrade_fails_no_call(cluster: Cluster) -> None:
         new = uids(cluster)
         run("env", UPGRADE, "freight")
         assert uids(cluster) == new
+
+
+def test_a_backup_outlasts_its_pod(cluster: Cluster) -> None:
+    def in_backups_pod(line: str) -> str:
+        run("kubectl rollout status deploy/freight-admin-backups --timeout=60s")
+        return run(f"kubectl exec deploy/freight-admin-backups -- driftwood {line}")
+
+    with under_load(cluster):
+        in_backups_pod("backup --to /backups/monday")
+        run("kubectl rollout restart deploy/freight-admin-backups")
+        assert "finished at" in in_backups_pod("restore --from /backups/monday")
+
+
+def rendered(values: str) -> str:
+    return run("helm template freight", CHART, "--values", "-", stdin=values)
+
+
+def test_the_default_budget_counts_a_zone_that_has_no_pod() -> None:
+    assert "minAvailable: 2\n" in rendered(REQUIRED)
+
+
+def test_a_large_number_reaches_the_node_as_it_was_written() -> None:
+    assert '"--programs-per-token=1000000"' in rendered(REQUIRED + "settings: {programs-per-token: 1000000}")
+
+
+def test_nodes_that_are_removed_unchecked_come_back_with_their_data(cluster: Cluster) -> None:
+    """As after `helm rollback` or `helm template` with a lower `nodesPerZone`, and for long enough that repairs begin."""
+    with under_load(cluster, calls_may_fail=True):
+        zones = "freight-a freight-b freight-c"
+        run(f"kubectl scale statefulset {zones} --replicas=1")
+        wait_until(lambda: len(cluster.nodes()) == 3)
+        time.sleep(GRACE_S + 10)
+        run(f"kubectl scale statefulset {zones} --replicas=2")
 
 
 def test_an_eviction_fails_no_call_and_a_second_must_wait(cluster: Cluster) -> None:
@@ -133,3 +169,9 @@ def test_shrinking_by_the_manual_fails_no_call(cluster: Cluster) -> None:
             run(f"kubectl delete pvc data-freight-{zone}-1")
         change("nodesPerZone=1")
         cluster.size = 3
+
+
+@pytest.mark.usefixtures("cluster")
+def test_a_cluster_that_has_shrunk_can_grow_by_the_manual() -> None:
+    run("helm upgrade freight", CHART, "--reset-then-reuse-values", "--force-conflicts", "--set", "nodesPerZone=2")
+    assert run("kubectl get statefulset freight-a -o jsonpath={.spec.replicas}") == "2"

@@ -19,7 +19,8 @@ metadata:
   name: {{ .Release.Name }}
   labels: {{- $labels | nindent 4 }}
 spec:
-  maxUnavailable: 1
+  # Not maxUnavailable, which leaves out a zone that has no pod just now, and would then let a second zone go.
+  minAvailable: {{ sub (mul (len .Values.zones) .Values.nodesPerZone) 1 }}
   selector:
     matchLabels: {{- $labels | nindent 6 }}
 {{- range $zone := .Values.zones }}
@@ -33,6 +34,8 @@ metadata:
 spec:
   serviceName: {{ $.Release.Name }}
   replicas: {{ $.Values.nodesPerZone }}
+  # Nodes that were removed by mistake come back with their data.
+  persistentVolumeClaimRetentionPolicy: {whenDeleted: Retain, whenScaled: Retain}
   # After a full stop, each node waits for the others.
   podManagementPolicy: Parallel
   # A rolling update ignores the budget, and would restart every zone at once. deploy/upgrade restarts them in turn.
@@ -64,7 +67,7 @@ spec:
             - --credentials=/etc/driftwood/node
             - --anchors={{ if $.Values.anchors }}/run/anchors{{ else }}/dev/shm{{ end }}
             {{- range $name, $value := $.Values.settings }}
-            - {{ printf "--%s=%v" $name $value | quote }}
+            - {{ printf "--%s=%s" $name (kindIs "string" $value | ternary $value (toJson $value)) | quote }}
             {{- end }}
           env:
             - {name: POD, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
