@@ -37,7 +37,7 @@ Four kinds of old disk passed with no reboot, and the cluster served old data fr
 
 | disk | what was done |
 |---|---|
-| **The one that a snapshot had replaced.** Each node in turn ran on a snapshot, caught up, and confirmed writes. Then the latest disks were put back, as the manual said. Their starts' reaches had never moved. | Fixed. The anchor notes when a node that had gone back has caught up, and every earlier start is then old. To condemn the former disk at the first batch would spoil the remedy. To do it for each group would be exact, but needs a list of groups in the anchor. So a node with one stuck group still takes its former disk for current in all of them. |
+| **The one that a snapshot had replaced.** Each node in turn ran on a snapshot, caught up, and confirmed writes. Then the latest disks were put back, as the manual said. Their starts' reaches had never moved. | Fixed. The anchor notes when a node that had gone back has caught up, and every earlier start is then old. To condemn the former disk at the first batch would spoil the remedy. To do it for each group would be exact, but needs a list of groups in the anchor. That was [added later](bugs/stuck-group-shields-former-disk.md). |
 | One that an empty disk had stood in for (shown by a test, not on real nodes) | Fixed later, as below. An empty disk names no start. |
 | One from the moment before a node went back to 0.1.0 | Fixed later, once the node has come forward again. That release keeps no anchor, and drops the found ends from the record of starts. |
 | A directory from `restore`, put back after its cluster had run | Fixed later. A disk with a founding's plan was not judged, and an anchor did not say whose founding it saw. |
@@ -54,7 +54,7 @@ No order among anchors is needed, which I had thought: the new anchor lists the 
 - An empty disk has no cluster yet, and may join another than the one that last used its address. So it takes only the names of those starts, leaves their anchors alone, and stores its cluster when it learns it. `butNotIfTheEmptyOnesNeverCaughtUpOrWereOfAnotherCluster` holds that.
 - A disk with a plan is the earliest that its cluster can have. So it is old if this address has an anchor of that cluster which got past its founding. The founding is carried out again, and its logs are marked before the plan is erased.
 - While a node is still on 0.1.0, or comes forward on the old disk itself, its machine knows nothing of the time between. That is the same as after a reboot.
-- The price is that a node which changes its address is a stranger to these rules, though not to the first three.
+- A node that changes its address is a stranger to these rules, which [does no harm](bugs/stuck-group-shields-former-disk.md).
 
 These were tested in virtual time only, and the founding's disk is a salvage's, which goes through the same code as a restore's.
 
