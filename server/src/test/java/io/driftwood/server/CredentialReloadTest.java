@@ -3,6 +3,7 @@ package io.driftwood.server;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.platform.Link;
@@ -26,8 +27,11 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.BooleanSupplier;
 import javax.net.ssl.SSLSocket;
@@ -90,6 +94,25 @@ class CredentialReloadTest {
         String good = call().token();
         assertKept(ofProgram, "program/token", "", "is empty", "0123abcd");
         assertEquals(good, reconnect().token());
+    }
+
+    @Test
+    void threadsThatShareIdleCredentialsAllDialWithTheNewOnes() throws Exception {
+        Credentials idle = Credentials.ofNode(inUse.resolve("node"));
+        for (String file : new String[] {"node/ca.pem", "node/node.pem", "node/node.key"})
+            Files.writeString(inUse.resolve(file), fresh(file));
+        Callable<Object> dial = () -> {
+            try (var loop = EventLoop.forClient("dialler", Link.Role.NODE, idle)) {
+                Object inForce = idle.expiries();
+                loop.start(() -> new Peer((_, _) -> {}));
+                return inForce;
+            }
+        };
+        Object wanted = Credentials.ofNode(fresh.resolve("node")).expiries();
+        assertNotEquals(wanted, idle.expiries());
+        try (var threads = Executors.newFixedThreadPool(4)) {
+            for (var each : threads.invokeAll(Collections.nCopies(4, dial))) assertEquals(wanted, each.get());
+        }
     }
 
     @Test

@@ -10,6 +10,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +49,7 @@ public final class Credentials {
     private static final Logger LOG = LoggerFactory.getLogger(Credentials.class);
     private static final long LOOK_EVERY_NS = 1_000_000_000;
     private static final long SETTLE_MS = 100;
+    private static final long MAX_WAIT_MS = 5000;
 
     private final Function<CredentialTexts, CredentialSet> parser;
     private final ReentrantLock reloading = new ReentrantLock();
@@ -122,9 +124,23 @@ public final class Credentials {
         helpers.execute(this::reload);
     }
 
+    /** For a loop that is about to dial. If another thread is at it, the set in force may be one that has been withdrawn. */
+    void reloadOrAwait() {
+        try {
+            if (!reloading.tryLock(MAX_WAIT_MS, TimeUnit.MILLISECONDS)) return;
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            return;
+        }
+        reloadAndUnlock();
+    }
+
     /** It blocks, unless another thread is at it already. So a file system that hangs holds only one of the helpers. */
     void reload() {
-        if (!reloading.tryLock()) return;
+        if (reloading.tryLock()) reloadAndUnlock();
+    }
+
+    private void reloadAndUnlock() {
         try {
             CredentialTexts earlier = loaded;
             if (earlier != null) replace(earlier, earlier.readAgain());
