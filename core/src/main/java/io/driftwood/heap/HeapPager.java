@@ -17,6 +17,8 @@ public final class HeapPager {
     /** A longer extent is one object, which the heap itself keeps. */
     private static final int MAX_KEPT_BYTES = 40 << 10;
 
+    private static final int LOADED_BYTES_PER_EVICTION = 1 << 20;
+
     private final Heap heap;
     private final HeapIndex index;
     private final ReadOnlyFile file;
@@ -30,6 +32,9 @@ public final class HeapPager {
     private final Bitmap pinned = new Bitmap();
 
     private long pinnedBytes;
+
+    private long loadedBytes;
+    private Runnable afterLoads = () -> {};
 
     /** @param heap has read the checkpoint's head, and none of its records */
     public HeapPager(Heap heap, HeapIndex index, ReadOnlyFile file) {
@@ -50,7 +55,20 @@ public final class HeapPager {
         if (stride != 0) heap.records.readCells(slot >>> 6, stride - Tags.BYTES, index.slots(extent), in, 1L << slot);
         while (!heap.isLive(slot)) heap.records.read(in, 1L << slot);
         in.wrap(keptBytes[0], 0, 0);
+        loadedBytes += heap.imageBytes(slot);
         return true;
+    }
+
+    /** The task may evict. It is run by {@link #betweenReads}, for each so much that has been loaded. */
+    public void afterLoads(Runnable task) {
+        afterLoads = task;
+    }
+
+    /** Call it where no slot is in use. A request may look at one field each of any number of large objects. */
+    public void betweenReads() {
+        if (loadedBytes < LOADED_BYTES_PER_EVICTION) return;
+        loadedBytes = 0;
+        afterLoads.run();
     }
 
     private byte[] bytesOf(int extent) {
@@ -80,7 +98,7 @@ public final class HeapPager {
     }
 
     /**
-     * Lets go of every object but the pinned, between two requests. To choose among them would leave each page of memory part
+     * Lets go of every object but the pinned, between two reads. To choose among them would leave each page of memory part
      * full, and what is often used is soon back.
      */
     public void evictAll() {

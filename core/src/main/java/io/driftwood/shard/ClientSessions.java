@@ -29,6 +29,7 @@ final class ClientSessions {
     private static final int REPLY_HEAD_BYTES = 11 + ReplyHeader.BYTES;
     private static final int UNRUN_BYTES = 5;
 
+    private static final int MAX_REFUSALS_BYTES = 4 << 10;
     private static final int MAX_IDLE_BYTES = 512 << 10;
 
     final ReplyQuota quota;
@@ -86,6 +87,11 @@ final class ClientSessions {
         for (; unrun > 0; unrun--) reply.code(Outcome.BUSY).i32(0);
         to.accept(reply);
         reply.reset(MAX_IDLE_BYTES);
+    }
+
+    /** V5. A backup has no limit that would bound its replies, and a write there does nothing that its program must learn of. */
+    void keepOnlyRefusals(ClientSession session) {
+        if (session.replies.bytes() > MAX_REFUSALS_BYTES) forget(session, Long.MAX_VALUE);
     }
 
     /** The program has the replies up to this one. */

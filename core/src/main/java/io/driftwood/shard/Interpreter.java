@@ -268,6 +268,7 @@ final class Interpreter {
             if (!op.writes()) read(op);
             else if (kind == FrameKind.WRITE) write(op, first);
             else throw new RequestFailure(op + " was sent as a read");
+            if (state.pager != null) state.pager.betweenReads();
             if (hasConflict) return;
             // A move is alone in its request, and its number is shorter than a refusal would be.
             if (op != Op.MIGRATE) results.checkSize();

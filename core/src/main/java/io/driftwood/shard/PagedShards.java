@@ -74,7 +74,8 @@ public final class PagedShards {
         ShardState state = shard.state();
         shards.put(state.heap.shard(), shard);
         for (byte[] chunk : indexed.head) shard.restore(Reader.of(chunk));
-        pagers.add(new HeapPager(state.heap, indexed.index, indexed.file));
+        state.pager = new HeapPager(state.heap, indexed.index, indexed.file);
+        pagers.add(state.pager);
         if (state.protocol < protocol) state.switchTo(protocol);
         state.founding.drop(state);
     }
@@ -123,7 +124,12 @@ public final class PagedShards {
         return shards.values();
     }
 
-    /** Between two requests: empties the fullest shards, until the objects that can be read again take no more than this. */
+    /** The task is run in the middle of requests that load much, and may call {@link #evictDownTo}. */
+    public void afterLoads(Runnable task) {
+        for (HeapPager pager : pagers) pager.afterLoads(task);
+    }
+
+    /** Between two reads: empties the fullest shards, until the objects that can be read again take no more than this. */
     public void evictDownTo(long bytes) {
         while (evictableBytes() > bytes)
             Collections.max(pagers, Comparator.comparingLong(HeapPager::evictableBytes))

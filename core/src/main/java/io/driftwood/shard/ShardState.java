@@ -9,6 +9,7 @@ import io.driftwood.gc.shard.ShardCollector;
 import io.driftwood.heap.ChunkedBuffer;
 import io.driftwood.heap.ForwarderLayout;
 import io.driftwood.heap.Heap;
+import io.driftwood.heap.HeapPager;
 import io.driftwood.shard.access.ChannelQueues;
 import io.driftwood.shard.access.ClaimTable;
 import io.driftwood.shard.access.LockTable;
@@ -68,6 +69,10 @@ final class ShardState implements RootProvider {
     long clockMs;
 
     long entries;
+
+    /** V3. Only a backup's shard has one, and that has no other member. */
+    @Nullable
+    HeapPager pager;
 
     /** U3. The version of the protocol by which records are applied. */
     int protocol = VersionRange.FIRST;

@@ -14,6 +14,9 @@ final class ViewSchedule {
     private static final Logger LOG = LoggerFactory.getLogger(ViewSchedule.class);
     private static final long MIN_RETRY_NS = 1_000_000_000;
 
+    /** Twice the longest pause of a backup that is waiting. */
+    private static final long MAX_TURN_NS = 2_000_000_000;
+
     private final Loop loop;
     private final ViewStore store;
     private final ViewSettings settings;
@@ -78,6 +81,7 @@ final class ViewSchedule {
         countFrom(nowNs);
         var _ = store.take(shelf.latestMs(), room, () -> admitAskers(view)).whenComplete((stored, failure) -> {
             taking = null;
+            leaveATurn(loop.nanoTime() - nowNs);
             if (failure == null) {
                 taken++;
                 trouble = "";
@@ -92,6 +96,12 @@ final class ViewSchedule {
             }
             takeIfDue();
         });
+    }
+
+    /** Nobody queues at the nodes, so views that followed each other at once would keep a backup out for ever. */
+    private void leaveATurn(long tookNs) {
+        long resumeNs = loop.nanoTime() + Math.min(tookNs, MAX_TURN_NS);
+        if (resumeNs - allowedNs > 0) allowedNs = resumeNs;
     }
 
     private void admitAskers(CompletableFuture<ServedView> view) {

@@ -37,13 +37,11 @@ class ViewHostTest implements ViewStore {
     private CompletableFuture<?> deletion = CompletableFuture.completedFuture(true);
 
     private ViewHost hostWith(int everyMinutes, long diskBytes) {
-        var settings = new ViewSettings(
-                Duration.ofMinutes(everyMinutes),
-                Duration.ofSeconds(30),
-                Duration.ofMinutes(20),
-                Duration.ofHours(1),
-                () -> diskBytes,
-                0);
+        return hostWith(Duration.ofMinutes(everyMinutes), Duration.ofSeconds(30), diskBytes);
+    }
+
+    private ViewHost hostWith(Duration every, Duration gap, long diskBytes) {
+        var settings = new ViewSettings(every, gap, Duration.ofMinutes(20), Duration.ofHours(1), () -> diskBytes, 0);
         return new ViewHost(loop, this, settings, "any", List.copyOf(disk));
     }
 
@@ -217,6 +215,13 @@ class ViewHostTest implements ViewStore {
         runUntil(5100);
         assertEquals(1, secondsOnDisk().size());
         assertTrue(secondsOnDisk().getFirst() > 4990);
+    }
+
+    @Test
+    void viewsThatTakeLongerThanTheirPeriodLeaveABackupItsTurn() {
+        host = hostWith(Duration.ofSeconds(5), Duration.ofSeconds(5), 1000);
+        runUntil(40);
+        assertEquals(List.of(1L, 13L, 25L), secondsOnDisk());
     }
 
     @Test
