@@ -19,7 +19,7 @@ final class CopyOnWriteBuffer {
     /** Where to write one whole slot. */
     Writer next() {
         if (latest.length() < BLOCK_BYTES) return latest;
-        Block block = new Block(Memory.allocate(latest.length()), latest.length());
+        Block block = new Block(Blocks.allocate(latest.length()), latest.length());
         Memory.copyIn(latest.array(), 0, block.address, block.bytes);
         blocks.add(block);
         blockBytes += block.bytes;
@@ -40,14 +40,14 @@ final class CopyOnWriteBuffer {
         }
         int at = out.reserve(block.bytes);
         Memory.copyOut(block.address, out.array(), at, block.bytes);
-        FreedBlocks.free(block.address, block.bytes);
+        Blocks.free(block.address);
         blockBytes -= block.bytes;
     }
 
     void clear() {
         ArrayDeque<Block> all = blocks;
         blocks = new ArrayDeque<>();
-        FreedBlocks.freeAll(freer -> all.forEach(block -> freer.free(block.address, block.bytes)));
+        Blocks.freeAll(freer -> all.forEach(block -> freer.accept(block.address)));
         blockBytes = 0;
         latest.truncate(0);
     }

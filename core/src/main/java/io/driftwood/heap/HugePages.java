@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * {@link MemoryHelper} does that beforehand (journal/node-cost.md).
  *
  * <ol>
- *   <li>A heap takes a block if one is ready, and otherwise goes to the C allocator. So it never waits.
+ *   <li>A heap takes a block if one is ready, and otherwise goes to {@link Blocks}. So it never waits.
  *   <li>When few are ready, the helper faults in more <em>regions</em>, each of one huge page.
  *   <li>The helper gives each freed block back to the kernel, which splits its huge page.
  *   <li>A region is used again only when all its blocks have been freed, since only then can it be a huge page again.

@@ -53,14 +53,24 @@ final class Memory {
         return address;
     }
 
-    static long allocateZeroed(int bytes) {
-        long address = allocate(bytes);
+    static void zero(long address, int bytes) {
         if (IS_DIRECT) UnsafeApi.setMemory(address, bytes, (byte) 0);
         else ALL.asSlice(address, bytes).fill((byte) 0);
-        return address;
     }
 
-    /** For {@link FreedBlocks} alone. */
+    /** Whole pages, for ever. The kernel makes no huge ones there, which would fill in what had been discarded. Only on Linux. */
+    static long reserveSmallPages(long bytes) {
+        long start = (allocate(bytes + Linux.PAGE_BYTES) + Linux.PAGE_BYTES - 1) & -Linux.PAGE_BYTES;
+        advise(start, bytes, Linux.MADV_NOHUGEPAGE);
+        return start;
+    }
+
+    /** Only on Linux. */
+    static int pageBytes() {
+        return (int) Linux.PAGE_BYTES;
+    }
+
+    /** For {@link Blocks} alone. */
     static void free(long address) {
         try {
             FREE.invokeExact(address);

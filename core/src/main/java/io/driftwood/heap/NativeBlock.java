@@ -23,7 +23,7 @@ public final class NativeBlock {
         HugePages huge = isOneOfMany && bytes == BEST_BYTES ? HugePages.ofProcess() : null;
         long block = huge == null ? HugePages.NONE : huge.take();
         this.source = block == HugePages.NONE ? null : huge;
-        this.allocated = source != null ? block : Memory.allocateZeroed(bytes + LINE_BYTES);
+        this.allocated = source != null ? block : Blocks.allocateZeroed(bytes + LINE_BYTES);
         this.address = (allocated + LINE_BYTES - 1) & -LINE_BYTES;
         this.bytes = bytes;
     }
@@ -60,7 +60,7 @@ public final class NativeBlock {
     public void free() {
         if (bytes == 0) return;
         if (source != null) source.free(allocated);
-        else FreedBlocks.free(allocated, (long) bytes + LINE_BYTES);
+        else Blocks.free(allocated);
         bytes = 0;
     }
 }

@@ -19,7 +19,7 @@ public final class NativeQueue {
     private static final int LENGTH = 24;
     private static final int BODY = 32;
 
-    /** What a record takes besides its bytes: the header above, and the C allocator's own. */
+    /** What a record takes besides its bytes: the header above, and the allocator's own. */
     private static final int OVERHEAD_BYTES = BODY + 16;
 
     private long first;
@@ -42,7 +42,7 @@ public final class NativeQueue {
 
     public void add(long key, byte[] from, int offset, int length) {
         check(!isShare && (count == 0 || key > key(last)), "records are added to the original, in order");
-        long block = Memory.allocate((long) BODY + length);
+        long block = Blocks.allocate((long) BODY + length);
         Memory.putLong(block + NEXT, 0);
         Memory.putLong(block + OWNERS, 1);
         Memory.putLong(block + KEY, key);
@@ -95,7 +95,7 @@ public final class NativeQueue {
             long block = first;
             first = next(block);
             bytes -= OVERHEAD_BYTES + length(block);
-            if (addOwners(block, -1) == 0) FreedBlocks.free(block, (long) BODY + length(block));
+            if (addOwners(block, -1) == 0) Blocks.free(block);
         }
     }
 

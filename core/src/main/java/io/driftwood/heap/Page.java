@@ -2,6 +2,7 @@ package io.driftwood.heap;
 
 import static io.driftwood.wire.Invariants.check;
 
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A block of memory cut into cells of one size. Which are taken is kept here, so freeing never touches the cell. */
@@ -47,13 +48,13 @@ final class Page {
         this.taken = new long[(capacity + 63) / 64];
         long block = huge == null ? HugePages.NONE : huge.take();
         this.source = block == HugePages.NONE ? null : huge;
-        this.address = source != null ? block : Memory.allocate(sizeBytes() + Pages.SLACK_BYTES);
+        this.address = source != null ? block : Blocks.allocate(sizeBytes() + Pages.SLACK_BYTES);
     }
 
-    /** @param freer takes its memory if that came from the C allocator */
-    void free(FreedBlocks.Freer freer) {
+    /** @param freer takes its memory if that came from {@link Blocks} */
+    void free(LongConsumer freer) {
         if (source != null) source.free(address);
-        else freer.free(address, sizeBytes());
+        else freer.accept(address);
     }
 
     long sizeBytes() {

@@ -32,7 +32,7 @@ final class Pages {
     static {
         Memory.putLong(BLANK_ADDRESS, ObjectLayout.header(ObjectLayout.BLANK, 0, 0, 0));
         // The first to go back links the call, which takes milliseconds, and locks that the loop may want.
-        FreedBlocks.free(Memory.allocate(PAGE_BYTES), PAGE_BYTES);
+        Blocks.free(Blocks.allocate(2L * SlabArena.MAX_IDLE_BYTES));
     }
 
     private final HeapGate gate;
@@ -129,7 +129,7 @@ final class Pages {
         pages[page.number] = null;
         spareNumbers.addInt(page.number);
         residentBytes -= page.sizeBytes();
-        gate.free(() -> page.free(FreedBlocks::free));
+        gate.free(() -> page.free(Blocks::free));
     }
 
     private void list(Page page) {
@@ -177,7 +177,7 @@ final class Pages {
         pages = new Page[0];
         Arrays.fill(withRoom, null);
         residentBytes = 0;
-        gate.free(() -> FreedBlocks.freeAll(freer -> {
+        gate.free(() -> Blocks.freeAll(freer -> {
             for (Page page : all) if (page != null) page.free(freer);
         }));
     }

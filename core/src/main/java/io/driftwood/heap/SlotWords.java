@@ -19,7 +19,7 @@ public final class SlotWords {
         int chunk = slot >>> CHUNK_BITS;
         if (chunk >= chunks.length) chunks = Arrays.copyOf(chunks, 2 * chunk + 1);
         if (chunks[chunk] == 0) {
-            chunks[chunk] = Memory.allocateZeroed(CHUNK_BYTES);
+            chunks[chunk] = Blocks.allocateZeroed(CHUNK_BYTES);
             bytes += CHUNK_BYTES;
         }
         Memory.putLong(address(slot), word);
@@ -35,7 +35,7 @@ public final class SlotWords {
 
     /** Gives the memory back. Its owner must do this before letting go of it. */
     public void clear() {
-        FreedBlocks.freeAll(chunks, CHUNK_BYTES);
+        Blocks.freeAll(chunks);
         chunks = new long[0];
         bytes = 0;
     }

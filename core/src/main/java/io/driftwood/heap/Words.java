@@ -91,7 +91,7 @@ final class Words {
         while (chunks.length << CHUNK_BITS < count) {
             int chunk = chunks.length;
             chunks = Arrays.copyOf(chunks, chunk + 1);
-            chunks[chunk] = Memory.allocateZeroed(CHUNK_BYTES);
+            chunks[chunk] = Blocks.allocateZeroed(CHUNK_BYTES);
             long aligned = (chunks[chunk] + RECORD_BYTES) & -RECORD_BYTES;
             long[] longer = Arrays.copyOf(origins, chunk + 1);
             longer[chunk] = aligned - ((long) RECORD_BYTES * chunk << CHUNK_BITS);
@@ -107,7 +107,7 @@ final class Words {
 
     void close(HeapGate gate) {
         long[] all = chunks;
-        gate.free(() -> FreedBlocks.freeAll(all, CHUNK_BYTES));
+        gate.free(() -> Blocks.freeAll(all));
         chunks = new long[0];
         origins = chunks;
         count = 0;

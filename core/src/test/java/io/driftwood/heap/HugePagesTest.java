@@ -81,11 +81,6 @@ class HugePagesTest implements MemoryHelper {
     }
 
     @Override
-    public boolean offer(long bytes, Runnable task) {
-        return work.add(task);
-    }
-
-    @Override
     public void add(Runnable task) {
         work.add(task);
     }

@@ -1,6 +1,7 @@
 package io.driftwood.shard;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.gc.GcCommand;
@@ -9,8 +10,8 @@ import io.driftwood.platform.ProcessMemory;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Writer;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -26,14 +27,7 @@ class FreedMemoryTest implements MemoryHelper {
     private static final int OBJECTS = 200;
     private static final int LONGS = 2500;
 
-    private final List<Runnable> left = new ArrayList<>();
-    private long offeredBytes;
-
-    @Override
-    public boolean offer(long bytes, Runnable work) {
-        offeredBytes += bytes;
-        return left.add(work);
-    }
+    private final Queue<Runnable> left = new ArrayDeque<>();
 
     @Override
     public void add(Runnable work) {
@@ -48,13 +42,18 @@ class FreedMemoryTest implements MemoryHelper {
     @AfterEach
     void dismiss() {
         ProcessMemory.leaveTo(null);
-        left.forEach(Runnable::run);
+        catchUp();
+    }
+
+    private void catchUp() {
+        while (!left.isEmpty()) left.remove().run();
     }
 
     @Test
     void aSweepLeavesItsPagesToTheHelperWhichSparesTheirNeighbours() {
         try (Rig rig = new Rig(1 << 30)) {
             long[] objects = fill(rig);
+            catchUp();
             rig.setRoot(rig.allocate(LongStream.range(0, OBJECTS / 2)
                     .map(i -> objects[2 * (int) i])
                     .toArray()));
@@ -65,11 +64,10 @@ class FreedMemoryTest implements MemoryHelper {
                 rig.nowNs += 1_000_000;
                 rig.settle();
             }
-            assertTrue(offeredBytes >= 8L * LONGS * OBJECTS, offeredBytes + " bytes, of two members");
+            assertFalse(left.isEmpty());
 
             long digest = rig.leader.digest();
-            left.forEach(Runnable::run);
-            left.clear();
+            catchUp();
             assertEquals(digest, rig.leader.digest());
         }
     }

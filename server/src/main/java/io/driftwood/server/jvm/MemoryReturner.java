@@ -11,11 +11,10 @@ import java.lang.invoke.MethodHandle;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 
 /**
- * Stops glibc from giving memory back to the kernel, and does that on a thread of its own, a block at a time. To call
+ * Stops glibc from giving memory back to the kernel, and does that on a thread of its own. To call
  * {@code free} on that thread would not be enough: it would hold the allocator's lock, which the loop needs, for as long.
  */
 final class MemoryReturner implements MemoryHelper {
@@ -24,11 +23,8 @@ final class MemoryReturner implements MemoryHelper {
     private static final int M_MMAP_THRESHOLD = -3;
     /** A thread's arena is made of heaps of this size. An empty one is unmapped whatever the threshold, unless the pad is as large. */
     private static final int ARENA_HEAP_BYTES = 64 << 20;
-    /** To set the others stops glibc from raising this by itself, and every large object would be a mapping of its own. */
+    /** To set the others stops glibc from raising this by itself, and every large buffer would be a mapping of its own. */
     private static final int MAPPED_BYTES = 16 << 20;
-
-    /** What waits here can't be used again. Beyond this a block is just freed, and the allocator keeps its pages. */
-    private static final long MAX_WAITING_BYTES = 64 << 20;
 
     /** It looks for work, so that the loop never pays to wake it. */
     private static final long BUSY_REST_NS = 1_000_000;
@@ -36,7 +32,6 @@ final class MemoryReturner implements MemoryHelper {
     private static final long IDLE_REST_NS = 20_000_000;
 
     private final Queue<Runnable> waiting = new ConcurrentLinkedQueue<>();
-    private final AtomicLong waitingBytes = new AtomicLong();
 
     /** With any other C library, it does nothing. */
     static void start() {
@@ -59,17 +54,6 @@ final class MemoryReturner implements MemoryHelper {
         } catch (Throwable e) {
             throw new IllegalStateException("mallopt failed", e);
         }
-    }
-
-    @Override
-    public boolean offer(long bytes, Runnable work) {
-        if (waitingBytes.get() > MAX_WAITING_BYTES) return false;
-        waitingBytes.addAndGet(bytes);
-        add(() -> {
-            work.run();
-            waitingBytes.addAndGet(-bytes);
-        });
-        return true;
     }
 
     @Override
