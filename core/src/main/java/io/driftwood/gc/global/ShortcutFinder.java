@@ -30,8 +30,11 @@ final class ShortcutFinder {
     private static final int MAX_QUEUED_PROBES = 1 << 16;
     /** New probes wait while so many are under way here, so that those that arrive are not dropped. */
     private static final int BUSY_PROBES = 1 << 12;
-    /** A deep graph runs through few of an object's fields. */
-    private static final int MAX_FIELDS = 64;
+    /** A wider object is gone through in several steps. */
+    private static final int MAX_STEP_FIELDS = 64;
+
+    private static final int HOP_BITS = 8;
+    private static final int FIELD_SHIFT = HOP_BITS + Integer.SIZE;
 
     private static final int FRAME_BYTES = 16 << 10;
     private static final long MIN_FLUSH_GAP_NS = 250_000;
@@ -49,8 +52,10 @@ final class ShortcutFinder {
     private final int minHops;
     /** For each object, 16 bits for each probe that has been there: the first four, and then four more. */
     private final SlotWords[] visitors = {new SlotWords(), new SlotWords()};
-    /** Two words for each: its waypoint, and the slot that it is to visit with its hops. */
+    /** Two words for each: its waypoint, and {@code | next field | slot to visit: 32 | hops: 8 |}. */
     private final LongQueue probes = new LongQueue();
+    /** Those that are part of the way through an object. They wait for the others, whose queue they would flood. */
+    private final LongQueue begunProbes = new LongQueue();
     /** The waypoints whose marks the hub has not been told of. */
     private final Bitmap unreported = new Bitmap();
 
@@ -58,6 +63,9 @@ final class ShortcutFinder {
 
     private final int slotsToSample;
     private int sampledSlots;
+    /** So many of the next slot's fields have been looked at. */
+    private int sampledFields;
+
     private int reportedWords;
     private boolean mayHaveNewMarks;
     private long nextReportNs;
@@ -101,7 +109,11 @@ final class ShortcutFinder {
     }
 
     boolean hasWork() {
-        return probes.size() > 0 || sampledSlots < slotsToSample || hub.hasWork();
+        return queuedProbes() > 0 || sampledSlots < slotsToSample || hub.hasWork();
+    }
+
+    private long queuedProbes() {
+        return (probes.size() + begunProbes.size()) / 2;
     }
 
     /** Returns whether it did a slice. */
@@ -109,37 +121,54 @@ final class ShortcutFinder {
         boolean worked = hasWork();
         if (worked) busyAtNs = nowNs;
         if (hub.hasWork()) hub.follow(budget);
-        else if (sampledSlots < slotsToSample && probes.size() < 2 * BUSY_PROBES) sample(budget);
+        else if (sampledSlots < slotsToSample && queuedProbes() < BUSY_PROBES) sample(budget);
         else advance(budget);
         worked |= reportMarks(budget, nowNs, alarm);
         flush(nowNs, alarm);
         return worked;
     }
 
+    /** G12. Only objects with an edge to another shard, so that waypoints are so many hops apart whatever lies between. */
     private void sample(int budget) {
-        for (int end = Math.min(slotsToSample, sampledSlots + 4 * budget); sampledSlots < end; sampledSlots++) {
+        for (int left = 4 * budget; left > 0 && sampledSlots < slotsToSample; left--) {
             int slot = sampledSlots;
-            if (!heap.live().get(slot) || tracer.marked().get(slot) || !isWaypoint(slot)) continue;
-            unreported.set(slot);
-            long waypoint = heap.refAt(slot);
-            enter(slot, waypoint);
-            enqueue(waypoint, slot, 0);
+            if (heap.live().get(slot) && !tracer.marked().get(slot) && isDrawn(slot)) {
+                if (hasRemoteEdge(slot, sampledFields)) {
+                    beginProbe(slot);
+                } else if (sampledFields + MAX_STEP_FIELDS < fields(slot)) {
+                    sampledFields += MAX_STEP_FIELDS;
+                    left -= MAX_STEP_FIELDS;
+                    continue;
+                }
+            }
+            sampledSlots++;
+            sampledFields = 0;
         }
     }
 
-    /** G12. Only objects with an edge to another shard, so that waypoints are so many hops apart whatever lies between. */
-    private boolean isWaypoint(int slot) {
+    private void beginProbe(int slot) {
+        unreported.set(slot);
+        long waypoint = heap.refAt(slot);
+        enter(slot, waypoint);
+        enqueue(probes, waypoint, slot, 0, 0);
+    }
+
+    private boolean isDrawn(int slot) {
         long place = (long) heap.shard() << 32 | slot;
-        if (Long.remainderUnsigned(mix(place + mix(state.cycle() + ((long) round << 56))), oneIn) != 0) return false;
-        for (int field = fieldsToFollow(slot) - 1; field >= 0; field--) {
+        return Long.remainderUnsigned(mix(place + mix(state.cycle() + ((long) round << 56))), oneIn) == 0;
+    }
+
+    /** Among one step's fields. */
+    private boolean hasRemoteEdge(int slot, int from) {
+        for (int field = Math.min(from + MAX_STEP_FIELDS, fields(slot)) - 1; field >= from; field--) {
             long ref = heap.getRef(slot, field);
             if (ref != Refs.NULL && !heap.isLocal(ref)) return true;
         }
         return false;
     }
 
-    private int fieldsToFollow(int slot) {
-        return Math.min(MAX_FIELDS, ObjectLayout.refs(heap.header(slot)));
+    private int fields(int slot) {
+        return ObjectLayout.refs(heap.header(slot));
     }
 
     private static long mix(long value) {
@@ -149,23 +178,35 @@ final class ShortcutFinder {
     }
 
     private void advance(int budget) {
-
-        while (budget > 0 && probes.size() > 0) {
-            long waypoint = probes.get(probes.start());
-            long place = probes.get(probes.start() + 1);
-            probes.dropBefore(probes.start() + 2);
-            int slot = (int) (place >>> 8);
-            int hops = (int) place & 0xFF;
-            // G13. If the object was freed locally while this waited, whatever has its slot now was allocated black.
-            int count = tracer.marked().get(slot) ? 0 : fieldsToFollow(slot);
-            budget -= 2 * (1 + count);
-            for (int field = 0; field < count; field++) {
-                long ref = heap.getRef(slot, field);
-                if (heap.isLocal(ref)) arrive(waypoint, ref, hops);
-                else if (ref != Refs.NULL && state.takesPart(Refs.shard(ref)))
-                    send(Refs.shard(ref), new Item(ItemKind.PROBE, Math.min(255, hops + 1), waypoint, ref));
-            }
+        while (budget > 0 && queuedProbes() > 0) {
+            LongQueue queue = probes.size() > 0 ? probes : begunProbes;
+            long waypoint = queue.get(queue.start());
+            long place = queue.get(queue.start() + 1);
+            queue.dropBefore(queue.start() + 2);
+            int hops = (int) place & ((1 << HOP_BITS) - 1);
+            budget -= 2 * (1 + step(waypoint, (int) (place >>> HOP_BITS), (int) (place >>> FIELD_SHIFT), hops));
         }
+    }
+
+    /** Returns how many fields it took. */
+    private int step(long waypoint, int slot, int from, int hops) {
+        // G13. If the object was freed locally while this waited, whatever has its slot now was allocated black.
+        int fields = tracer.marked().get(slot) ? 0 : fields(slot);
+        if (from >= fields) return 0;
+        int to = Math.min(from + MAX_STEP_FIELDS, fields);
+        // A wide object may only now turn out to be a waypoint. Its first fields were looked at on arrival.
+        if (from > 0 && endsAt(slot, from, hops)) {
+            send(hubShard, new Item(ItemKind.PATH, 0, waypoint, heap.refAt(slot)));
+            return to - from;
+        }
+        if (to < fields) enqueue(begunProbes, waypoint, slot, to, hops);
+        for (int field = from; field < to; field++) {
+            long ref = heap.getRef(slot, field);
+            if (heap.isLocal(ref)) arrive(waypoint, ref, hops);
+            else if (ref != Refs.NULL && state.takesPart(Refs.shard(ref)))
+                send(Refs.shard(ref), new Item(ItemKind.PROBE, Math.min(255, hops + 1), waypoint, ref));
+        }
+        return to - from;
     }
 
     private void arrive(long waypoint, long ref, int hops) {
@@ -174,9 +215,13 @@ final class ShortcutFinder {
         if (!heap.contains(ref)) return;
         // G15: a probe may come during the last loan. It then finds out when it moves on.
         if ((!tracer.isLent() && tracer.marked().get(slot)) || !enter(slot, waypoint)) return;
-        // One that is near is passed by. Otherwise every small ring of garbage would have shortcuts to report.
-        if (hops >= minHops && isWaypoint(slot)) send(hubShard, new Item(ItemKind.PATH, 0, waypoint, ref));
-        else enqueue(waypoint, slot, hops);
+        if (endsAt(slot, 0, hops)) send(hubShard, new Item(ItemKind.PATH, 0, waypoint, ref));
+        else enqueue(probes, waypoint, slot, 0, hops);
+    }
+
+    /** A waypoint that is near is passed by. Otherwise every small ring of garbage would have shortcuts to report. */
+    private boolean endsAt(int slot, int from, int hops) {
+        return hops >= minHops && isDrawn(slot) && hasRemoteEdge(slot, from);
     }
 
     /** False if the probe has been here, or too many others have. That bounds the work, whatever the graph. */
@@ -192,10 +237,10 @@ final class ShortcutFinder {
         return false;
     }
 
-    private void enqueue(long waypoint, int slot, int hops) {
-        if (probes.size() == 2 * MAX_QUEUED_PROBES) return;
-        probes.add(waypoint);
-        probes.add((long) slot << 8 | hops);
+    private static void enqueue(LongQueue queue, long waypoint, int slot, int field, int hops) {
+        if (queue.size() == 2 * MAX_QUEUED_PROBES) return;
+        queue.add(waypoint);
+        queue.add(((long) field << FIELD_SHIFT) | ((long) slot << HOP_BITS) | hops);
     }
 
     /** Compares the two bitmaps now and then, so that tracing itself does nothing for shortcuts. */

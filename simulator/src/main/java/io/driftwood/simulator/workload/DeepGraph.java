@@ -17,13 +17,17 @@ public final class DeepGraph {
     private static final int NEXT = 0;
     private static final int BACK = 1;
     private static final int SIDE = 2;
+    private static final int CHUNK_NEXT = 64;
+    private static final int CHUNK_FIELDS = CHUNK_NEXT + 1;
 
     public enum Shape {
         CHAIN,
         TWO_WAY_CHAIN,
         LADDER,
         /** With a small ring that points back to each link. */
-        CHAIN_OF_PLANS
+        CHAIN_OF_PLANS,
+        /** Of objects whose link lies beyond the fields that a probe takes in one step. */
+        CHAIN_OF_CHUNKS
     }
 
     private final SimulatedProgram program;
@@ -62,7 +66,7 @@ public final class DeepGraph {
             Ref head = oldHead;
             Ref rail = null;
             for (int i = 0; i < LINKS_PER_TRANSACTION; i++) {
-                Ref link = tx.create(nextPlace(), Draft.of().refs(head, null, null));
+                Ref link = tx.create(nextPlace(), linkTo(head));
                 if (shape == Shape.TWO_WAY_CHAIN && head != null) tx.setRef(head, BACK, link);
                 if (shape == Shape.LADDER)
                     rail = tx.create(nextPlace(), Draft.of().refs(rail, link));
@@ -76,6 +80,15 @@ public final class DeepGraph {
             tx.replaceRoot(root, head);
             return true;
         });
+    }
+
+    private Draft linkTo(@Nullable Ref next) {
+        return Draft.of(0, shape == Shape.CHAIN_OF_CHUNKS ? CHUNK_FIELDS : 3, 0, 0)
+                .setRef(nextField(), next);
+    }
+
+    private int nextField() {
+        return shape == Shape.CHAIN_OF_CHUNKS ? CHUNK_NEXT : NEXT;
     }
 
     private Place nextPlace() {
@@ -117,7 +130,7 @@ public final class DeepGraph {
     private CompletableFuture<Boolean> relink(AsyncScope heap, @Nullable Ref at, int left) {
         if (at == null || left == 0) return CompletableFuture.completedFuture(true);
         relinks++;
-        return heap.swapRef(at, NEXT, null)
-                .thenCompose(rest -> heap.setRef(at, NEXT, rest).thenCompose(_ -> relink(heap, rest, left - 1)));
+        return heap.swapRef(at, nextField(), null)
+                .thenCompose(rest -> heap.setRef(at, nextField(), rest).thenCompose(_ -> relink(heap, rest, left - 1)));
     }
 }
