@@ -29,8 +29,9 @@ final class Blocks {
 
     static long allocate(long bytes) {
         long size = HEADER_BYTES + bytes;
-        if (size <= Slab.BYTES && ProcessMemory.helper() != null) {
-            SlabArena arena = ARENAS[(int) (Thread.currentThread().threadId() % ARENAS.length)];
+        MemoryHelper helper = ProcessMemory.helper();
+        if (helper != null && size <= Slab.BYTES) {
+            SlabArena arena = ARENAS[(int) (helper.callerId() % ARENAS.length)];
             return arena.allocate((int) size) + HEADER_BYTES;
         }
         long start = Memory.allocate(size);

@@ -66,6 +66,11 @@ class BlocksTest implements MemoryHelper {
     }
 
     @Override
+    public long callerId() {
+        return Thread.currentThread().threadId();
+    }
+
+    @Override
     public void add(Runnable work) {
         left.add(work);
     }

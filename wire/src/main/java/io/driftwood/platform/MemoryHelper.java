@@ -4,4 +4,9 @@ package io.driftwood.platform;
 public interface MemoryHelper {
     /** Takes work, whatever it has to do already. Its own thread may add more. */
     void add(Runnable work);
+
+    /** A number for the calling thread, from 0 up. Threads that have the same one wait for each other's allocations. */
+    default long callerId() {
+        return 0;
+    }
 }

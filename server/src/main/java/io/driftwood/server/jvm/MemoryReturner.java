@@ -57,6 +57,11 @@ final class MemoryReturner implements MemoryHelper {
     }
 
     @Override
+    public long callerId() {
+        return Thread.currentThread().threadId();
+    }
+
+    @Override
     public void add(Runnable work) {
         waiting.add(work);
     }
