@@ -312,10 +312,15 @@ final class Loops {
                 .orElse(null);
     }
 
-    /** The groups that count on a member on this node which is not yet up to date. */
-    List<Integer> behind(int node) {
+    /** By group. The main loop's are built anew for each call. */
+    Map<Integer, MemberStatus> members() {
         Map<Integer, MemberStatus> members = new HashMap<>();
         views().forEach(view -> view.members().forEach(member -> members.put(member.group(), member)));
+        return members;
+    }
+
+    /** The groups that count on a member on this node which is not yet up to date. */
+    List<Integer> behind(int node, Map<Integer, MemberStatus> members) {
         ClusterMap map = main.self.map();
         return Stream.concat(Stream.of(map.directoryGroup()), map.shards().stream())
                 .filter(group -> !(group.isOn(node) && group.suspends(node)))
