@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** When a leader gives up the lead, and to whom: to any sound voter if it should not lead, and else back to the preferred node. */
 final class HandOver {
+    /** So many groups, by their numbers, have a place of their own in the order of handing back. Two go in each tick. */
+    private static final int PLACES = 512;
+
     private final MemberContext member;
     private final RaftContext context;
     private final RaftLog log;
@@ -16,6 +19,9 @@ final class HandOver {
     private final long electedNs;
     private long unsteadyNs;
     private long transferredNs;
+
+    /** In how many ticks it could have handed back, but for the groups that go before it. */
+    private int waitedTicks;
 
     /** The preferred member, if it has been too slow to hand over to, and how often. */
     private @Nullable Progress passedOver;
@@ -36,6 +42,20 @@ final class HandOver {
     void tick(List<Progress> followers, List<Integer> placed) {
         Progress preferred = Progress.on(followers, placed.getFirst());
         if (preferred == null || !canLead(preferred)) unsteadyNs = context.nowNs();
+        if (preferred == null) waitedTicks = 0;
+        else if (isSteady() && member.applier().prefersFirstNode()) waitedTicks++;
+    }
+
+    private boolean isSteady() {
+        return context.nowNs() - unsteadyNs >= context.settings().steadyNs();
+    }
+
+    /**
+     * A process that has never led is slow for its first moments as a leader. Programs ride that out on a few shards, but not on
+     * a whole zone's. All wait for the same mark to end, so only the time counts in which nothing else held this one up.
+     */
+    private boolean isItsTurn() {
+        return waitedTicks >= member.group() % PLACES / 2;
     }
 
     private boolean canLead(Progress progress) {
@@ -95,8 +115,7 @@ final class HandOver {
         if (!member.applier().prefersFirstNode()) return null;
         Progress preferred = Progress.on(followers, placed.getFirst());
         // A group that is not in use yet has no calls to disturb.
-        boolean steady = !placement.founders().isEmpty()
-                || context.nowNs() - unsteadyNs >= context.settings().steadyNs();
+        boolean steady = !placement.founders().isEmpty() || (isSteady() && isItsTurn());
         if (!steady || preferred == null || !canLead(preferred)) return null;
         if (!placement.founders().isEmpty() || !isTooSlowToLead(preferred)) return preferred;
         timesPassedOver = preferred == passedOver ? timesPassedOver + 1 : 1;

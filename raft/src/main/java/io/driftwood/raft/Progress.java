@@ -41,6 +41,9 @@ final class Progress {
      */
     private static final int LONG_BACKLOG = 8;
 
+    /** How many times as fast as the log grows it may go to a learner that a group of two voters is waiting for. */
+    private static final int HURRIED_PACE = 3;
+
     private enum State {
         /** It is not known where the logs match, so one append goes at a time. */
         PROBE,
@@ -290,11 +293,13 @@ final class Progress {
 
     /**
      * Nobody waits for a learner, but what it is sent goes through its node's shared log, ahead of other groups' syncs.
-     * So it gets the log as fast as that grows, and its backlog at a third of the pace of a snapshot.
+     * So it gets the log as fast as that grows, and its backlog at a third of the pace of a snapshot. A group that can't
+     * spare another voter hurries, but only while the learner keeps up: the rest it would have to read back from its disk.
      */
     private boolean mayCatchUp() {
         // All of the growth counts, however large its steps. What did not could outrun the pace.
-        earnedBytes += log.bytes(Math.max(earnedIndex, sentIndex()), log.lastIndex());
+        int pace = isReady && log.configuration().voters().size() == 2 ? HURRIED_PACE : 1;
+        earnedBytes += pace * log.bytes(Math.max(earnedIndex, sentIndex()), log.lastIndex());
         earnedBytes = Math.min(earnedBytes, log.bytes(sentIndex(), log.lastIndex()));
         earnedIndex = log.lastIndex();
         return earnedBytes > 0 || context.catchUp().allows();
