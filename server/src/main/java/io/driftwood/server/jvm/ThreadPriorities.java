@@ -44,13 +44,17 @@ final class ThreadPriorities {
      * A short slice lets the log's thread in only until it has had its share of a busy core. So on cores of the node's
      * own, these take less. The JIT takes least, since it works on through a pause, ahead of the threads that the pause
      * is waiting for. But no less: a thread that calls code which the JIT is replacing spins until it has finished, and
-     * at 19 the log's thread once did so for 340 ms.
+     * at 19 the log's thread once did so for 340 ms. The JIT's first tier is not among them: its jobs are brief, and until
+     * they are done the loop interprets, as it does when a node first leads (journal/returning-node.md).
      */
     private static final Map<String, Integer> NICENESS =
-            Map.of("driftwood-aside", 3, "disk-bulk", 3, "ZWorker", 3, "C1 Compiler", 10, "C2 Compiler", 10);
+            Map.of("driftwood-aside", 3, "disk-bulk", 3, "ZWorker", 3, "C2 Compiler", 10);
 
     /** With no core free of loops, the JIT would get a tenth of one under load, and a restarted node would stay slow for a minute. */
-    private static final int MAX_NICENESS_AMONG_LOOPS = 3;
+    private static final int EQUAL_NICENESS = 3;
+
+    /** A node that has restarted under load can't catch up until its code is compiled, so at first the JIT has an equal share. */
+    private static final long WARMING_UP_NS = 60_000_000_000L;
 
     private final int loops;
     private final BitSet own = new BitSet();
@@ -83,19 +87,25 @@ final class ThreadPriorities {
 
     /** A new thread inherits its parent's cores, its slice, and for a moment its name. So each is placed twice. */
     private void keep(LinuxThreads threads) {
+        long beganNs = System.nanoTime();
+        boolean isWarm = false;
         for (Set<Integer> seen = Set.of(), settled = Set.of(); ; LockSupport.parkNanos(LOOK_EVERY_NS)) {
+            if (!isWarm && System.nanoTime() - beganNs > WARMING_UP_NS) {
+                isWarm = true;
+                settled = Set.of();
+            }
             Set<Integer> ids = threads.ids();
-            for (int thread : ids) if (!settled.contains(thread)) place(threads, thread);
+            for (int thread : ids) if (!settled.contains(thread)) place(threads, thread, isWarm);
             settled = seen;
             seen = ids;
         }
     }
 
-    private void place(LinuxThreads threads, int thread) {
+    private void place(LinuxThreads threads, int thread, boolean isWarm) {
         String name = threads.name(thread);
         boolean isBrief = BRIEF.contains(name);
         int niceness = own.isEmpty() ? 0 : niceness(name);
-        if (loopsFillTheCores()) niceness = Math.min(niceness, MAX_NICENESS_AMONG_LOOPS);
+        if (!isWarm || loopsFillTheCores()) niceness = Math.min(niceness, EQUAL_NICENESS);
         threads.schedule(thread, isBrief ? MIN_SLICE_NS : SLICES_NS.getOrDefault(name, USUAL_SLICE_NS), niceness);
         if (own.isEmpty()) return;
         BitSet cores = (BitSet) (isBrief || name.equals(LOOP) ? own : others).clone();

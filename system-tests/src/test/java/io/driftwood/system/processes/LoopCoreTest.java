@@ -42,8 +42,15 @@ class LoopCoreTest extends ClusterCase {
                 "disk-log", new Placement(other, 0),
                 "right-of-way", new Placement(other, 0),
                 "ZWorkerYoung#0", new Placement(other, 3),
-                "C1 CompilerThre", new Placement(other, 10),
-                "C2 CompilerThre", new Placement(other, 10)));
+                "C1 CompilerThre", new Placement(other, 0),
+                "C2 CompilerThre", new Placement(other, 3)));
+        awaitPlacements(cluster, expected);
+        expected.put("C2 CompilerThre", new Placement(other, 10));
+        awaitPlacements(cluster, expected);
+    }
+
+    private static void awaitPlacements(LocalCluster cluster, Map<String, Placement> expected)
+            throws IOException, InterruptedException {
         Map<String, Placement> found = Map.of();
         for (long deadlineNs = System.nanoTime() + PATIENCE.toNanos();
                 !expected.equals(found) && System.nanoTime() < deadlineNs;
