@@ -149,6 +149,17 @@ final class MemberContext {
         nodeWithOtherPast = node;
     }
 
+    String twoPasts() {
+        return "it has TWO PASTS: node " + nodeWithOtherPast
+                + " knows of other committed entries than this one has."
+                + " It has stopped, and keeps its copy. See 'Two pasts' in docs/operating/recovery.md";
+    }
+
+    /** A disk is called hung only after seconds. But from the first of them, no majority can count on it. */
+    boolean isSyncing() {
+        return context.storage().pendingNs() < 2 * context.settings().electionNs();
+    }
+
     void avoidLeading() {
         avoidsLeading = true;
     }

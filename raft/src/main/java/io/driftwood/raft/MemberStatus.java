@@ -16,7 +16,7 @@ import java.util.List;
  * @param members the nodes of its latest configuration, learners included
  * @param whole its copy is neither empty nor being refilled, so it has all that its node has ever acknowledged
  * @param endInDoubt but its last write was torn, as by a power cut; or was acknowledged, and then damaged in two files (S12)
- * @param caughtUp it votes, follows a live leader (or leads), and could serve without a noticeable wait (R14)
+ * @param caughtUp it votes, follows a live leader (or leads), its disk keeps up, and it could serve without a noticeable wait (R14)
  * @param settled it leads, its voters are exactly the placement's nodes, and all are caught up
  * @param waitingFor while the group cannot elect a leader: the nodes that a full-restart recovery needs and has not heard from
  * @param outlook what it would take to go on without those

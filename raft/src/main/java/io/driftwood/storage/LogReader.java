@@ -162,8 +162,9 @@ final class LogReader {
     }
 
     private void readNext() {
-        Request request = nextToRead();
-        if (request == null) return;
+        Request chosen = nextToRead();
+        if (chosen == null) return;
+        Request request = firstOfRun(chosen);
         Segment segment = log.segment(Segment.sequenceOf(request.handle));
         // A callback may have trimmed it since its group's turn.
         if (segment == null) {
@@ -187,6 +188,18 @@ final class LogReader {
         });
     }
 
+    /** The groups that are waiting just before this request are served by the same read. */
+    private Request firstOfRun(Request chosen) {
+        long from =
+                Math.max(chosen.end() - (long) MAX_RUN_PAGES * pageBytes, windows.endBefore(chosen.handle) - pageBytes);
+        Request first = chosen;
+        for (Queue queue : queues) {
+            Request other = queue.first();
+            if (other.handle >= from && other.handle < first.handle && needsRead(other)) first = other;
+        }
+        return first;
+    }
+
     private void endRead() {
         isReading = false;
         if (!isServeDue) serve();
@@ -199,6 +212,9 @@ final class LogReader {
     private long endOfRun(Request first) {
         long limit = Math.min(first.handle + (long) MAX_RUN_PAGES * pageBytes, log.durable());
         long kept = windows.startAfter(first.handle);
+        // Groups that go through the log together ask for only a little at a time.
+        if (windows.endBefore(first.handle) + pageBytes > first.handle)
+            return Math.max(first.end(), Math.min(limit, kept));
         long end = first.end();
         for (Queue queue : queues) {
             for (Request request : queue.requests) {

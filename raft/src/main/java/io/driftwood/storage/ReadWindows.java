@@ -37,6 +37,12 @@ final class ReadWindows {
                 : null;
     }
 
+    /** Where the last one that begins by this position ends, or 0. */
+    long endBefore(long position) {
+        Map.Entry<Long, Window> floor = byStart.floorEntry(position);
+        return floor == null ? 0 : floor.getKey() + floor.getValue().bytes.capacity();
+    }
+
     /** Where the next one after this position begins. */
     long startAfter(long position) {
         Long start = byStart.higherKey(position);

@@ -279,7 +279,7 @@ public final class Storage {
 
     /** Groups that ask for entries no further apart than from here to the position that is returned share their reads. */
     public long sharedReadEnd(long from) {
-        long bytes = (long) LogReader.KEPT_PAGES * settings.pageBytes() / 2;
+        long bytes = (long) LogReader.KEPT_PAGES * settings.pageBytes() * 3 / 8;
         long offset = Math.min(Segment.offsetOf(from), settings.segmentBytes()) + bytes;
         long sequence = Segment.sequenceOf(from) + offset / settings.segmentBytes();
         return (sequence << 32) | (offset % settings.segmentBytes());
@@ -303,6 +303,11 @@ public final class Storage {
     /** S11. Whether the disk is slower than its load, so that there is no room, or soon won't be. That alone is no trouble. */
     public boolean isFallingBehind() {
         return log.pendingBytes() >= settings.pendingBytes() / 2 && log.pendingNs() > MAX_BEHIND_NS;
+    }
+
+    /** For how long the oldest write to the log has been waiting for the disk, or 0. */
+    public long pendingNs() {
+        return log.pendingNs();
     }
 
     /** Given {@link #hasRoom}: whether an entry of this size may be appended. Ask again until it may. */

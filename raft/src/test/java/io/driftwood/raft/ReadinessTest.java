@@ -92,6 +92,14 @@ class ReadinessTest {
         assertTrue(ms < 10_000, ms + " ms");
     }
 
+    @Test
+    void aVoterWhoseDiskHasHungForASecondIsNotCountedOn() {
+        third.diskDelayNs = MILLISECONDS.toNanos(60_000);
+        cluster.run(1000);
+        assertFalse(status(third).caughtUp());
+        assertTrue(status(second).caughtUp());
+    }
+
     /** Leaves it with the whole log, and many seconds of that to apply. */
     private void fallBehind(TestNode node) {
         node.applyNs = MILLISECONDS.toNanos(20);

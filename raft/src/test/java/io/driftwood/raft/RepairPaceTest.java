@@ -62,6 +62,17 @@ class RepairPaceTest {
         assertBacklogIsPaced(60_000);
     }
 
+    /** At the usual pace, what it missed would take over ten seconds. */
+    @Test
+    void aRestartedMemberIsHurriedSinceItsGroupHasOnlyTwoVoters() {
+        Cluster cluster = cluster(30_000, NO_CHECKPOINTS);
+        cluster.node(3).kill();
+        cluster.run(4000);
+        cluster.node(3).start();
+        long ms = catchUpMs(cluster, 3);
+        assertTrue(ms < 4000, ms + " ms");
+    }
+
     /** One entry in fifty is larger than an append, and those alone make the log grow by more than the pace. */
     @Test
     void aLearnerGainsOnALogOfLargeEntries() {

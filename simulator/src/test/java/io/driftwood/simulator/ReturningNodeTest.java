@@ -84,6 +84,16 @@ class ReturningNodeTest extends ThreeNodeCase {
         assertTrue(longestCallNs < 500 * MS, longestCallNs / MS + " ms");
     }
 
+    @Test
+    void itsShardsGoBackAFewAtATime() {
+        restart();
+        long endNs = world.nowNs() + 120 * SECOND;
+        for (long led = 0; led < SHARDS_PER_NODE; led = ledByIt()) {
+            world.runFor(100 * MS);
+            assertTrue(ledByIt() - led <= 3 && world.nowNs() < endNs, cluster::describe);
+        }
+    }
+
     private void restart() {
         returning.stop(() -> {});
         assertTrue(world.runUntil(() -> returning.node() == null, 10 * SECOND));
