@@ -46,8 +46,13 @@ class ReadinessTest {
     @Test
     void aVoterThatIsBehindLetsAnotherBeElected() {
         fallBehind(second);
+        // So that only its readiness keeps it from winning.
+        third.turnNs = MILLISECONDS.toNanos(30);
         first.kill();
-        assertTrue(cluster.runUntil(100, () -> cluster.leader() == third) >= 0);
+        cluster.await(
+                "an election",
+                () -> second.member().isElected() || third.member().isElected());
+        assertTrue(third.member().isElected());
     }
 
     @Test

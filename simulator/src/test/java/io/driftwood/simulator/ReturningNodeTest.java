@@ -73,8 +73,9 @@ class ReturningNodeTest extends ThreeNodeCase {
 
     @Test
     void noCallWaitsForItsReplay() {
+        for (int i = 0; i < 9000; i++) await(write());
         restart();
-        returning.slowDown(1, 40);
+        returning.slowDown(1, 60);
         for (long endNs = world.nowNs() + 120 * SECOND; ledByIt() < SHARDS_PER_NODE; world.runFor(20 * MS)) {
             assertTrue(world.nowNs() < endNs, cluster::describe);
             long beganNs = world.nowNs();
