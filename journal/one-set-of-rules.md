@@ -25,7 +25,9 @@ takes Java's very path. Any other is a `Partial`, as is each collection above it
 
 They are one line with no name, which release 0.2.0 skips and keeps. To rewrite a field's type would make older programs' `declare` throw.
 
-- **A width is noted even if it is the first.** Otherwise "never widened" and "widened under 0.2.0" look the same. Only the second takes `widened`, and keeps a `float`'s digits, or an export would lose them.
+- **A width is noted even if it is the first.** Otherwise "never widened" and "widened under 0.2.0" look the same. Only the second takes `widened`.
+- **Only a component that was first declared with notes is rounded.** At first any note was enough. But after an upgrade, a program with a `float` may declare before one that widened it under 0.2.0, and
+  tools would then have cut every `double` in silence. A refusal in that state harms nothing, so limits go by any note. An older `float` still keeps a double's digits, which Java reads rounded.
 - **A note never stops a program from starting.** A full heap, or a full registry, does without.
 - **A tool's reading can be older than a widening.** It reads again before it refuses a number, and when it meets more digits than it expects. It also does before it rounds one, if its
   reading is over a second old. So for a second after a deploy, a new number may still be rounded, as an older Java program's would be.
@@ -38,6 +40,21 @@ They are one line with no name, which release 0.2.0 skips and keeps. To rewrite 
 - To compare with the stored bytes was the first plan. But a constructor may change what it reads, and a set shows one of several lookalikes, so a value would not match itself.
 - Codecs were at first compared by their values' `equals`, since equal values may have different bytes. That loses an update if `equals` looks only at an id. So a coded value remembers that it was read,
   and is then compared by its bytes, unless its codec can't repeat them. For one that was constructed, other bytes may be another order or another value, and only `equals` can say.
+
+## Cost
+
+These are rough figures, from four shared cores, against release 0.2.0 in turn.
+
+| | 0.2.0 | now |
+|---|---|---|
+| `import` of 60,000 small records, three runs | 9.2 to 10.9 s | 8.4 to 11.3 s |
+| Their `export` | 5.4 to 6.8 s | 4.9 to 6.6 s |
+| `import` of 3,000 with a list, a set and a map of 100 each | 5.8 to 6.7 s | 5.7 to 6.3 s |
+| Their `export` | 3.4 to 3.5 s | 3.3 to 3.9 s |
+| Decoding a record with one coded value, best of five | 0.4 µs | 1.8 µs |
+| With 100 | 7 µs | 64 µs |
+
+The last two are the weak reference that tells a coded value which was read. `ReadRecords` is cheaper, but would grow without end for a codec that gives the same object each time, as `Currency` does.
 
 ## The test
 

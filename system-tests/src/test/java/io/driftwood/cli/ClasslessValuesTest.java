@@ -214,6 +214,17 @@ class ClasslessValuesTest {
         }
     }
 
+    /** The wider program declared before notes were kept, and the narrower one is the first to declare since. */
+    @Test
+    void aFloatThatMayHaveBeenWidenedUnnoticedKeepsItsDigits() {
+        Schema wider = Schema.declare(heap, AnyRate.class);
+        var any = HeapMap.open(wider, "rates", String.class, AnyRate.class);
+        ValueRulesTest.dropNotes(heap);
+        Schema.declare(heap, Rate.class);
+        assertTrue(new OrderWriter.Import(heap).put("rates", "k", Map.of("@type", "Rate", "value", 0.1)));
+        assertEquals(new OneOfRates(0.1, 0), any.get(wider.scope(), "k"));
+    }
+
     @Test
     void storedObjectsAreEqualInAnyOrderAndWithEmptyFields() {
         HeapTypes types = lines.types().current();

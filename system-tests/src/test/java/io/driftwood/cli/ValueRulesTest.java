@@ -62,6 +62,9 @@ class ValueRulesTest {
     /** Whether the heap knows the components' widths and retirements, which release 0.2.0 did not note. */
     private boolean hasNotes;
 
+    /** Unless it always has, a float may have been widened unnoticed, and so keeps a double's digits. */
+    private boolean hasAllNotes = true;
+
     private int names;
 
     private enum Verdict {
@@ -103,7 +106,8 @@ class ValueRulesTest {
             hasSecond = deploy >= secondComesAt;
             Schema latest = hasSecond ? Schema.declare(heap, Second.AnyOrder.class) : first;
             hasNotes = random.nextInt(3) > 0;
-            if (!hasNotes) dropNotes();
+            hasAllNotes &= hasNotes;
+            if (!hasNotes) dropNotes(heap);
             for (int key = 0; key < 4; key++) storeNew(key % 2 == 0 ? first : latest, key % 2 == 1 && hasSecond);
             List<OrderWriter> writers = writers(first);
             try (HeapView view = cluster.views().take();
@@ -127,7 +131,7 @@ class ValueRulesTest {
         }
     }
 
-    private void dropNotes() {
+    static void dropNotes(Driftwood heap) {
         try (Scope scope = heap.scope()) {
             View types = scope.read(requireNonNull(scope.getRoot(Roots.TYPES)));
             byte[][] lines = IntStream.range(0, types.bytesCount())
@@ -245,7 +249,7 @@ class ValueRulesTest {
             }
             case 1 -> {
                 given.put("rate", 0.3);
-                next.put("rate", hasNotes && !hasSecond ? (double) 0.3f : 0.3);
+                next.put("rate", hasAllNotes && !hasSecond ? (double) 0.3f : 0.3);
             }
             case 2 -> {
                 given.put("byName", Collections.nCopies(2, List.of("twice", Map.of("port", "a"))));

@@ -149,7 +149,12 @@ public final class SimpleValues {
     }
 
     private static BadArgumentException tooWide(String why, HeapType type) {
-        return new BadArgumentException(why + (type.mayBeWider() ? WIDENED : ""));
+        return new BadArgumentException(why
+                + switch (type.width()) {
+                    case UNKNOWN -> WIDENED;
+                    case LATEST -> ". If a program has widened it, start that again, so that the heap notes it";
+                    case EXACT -> "";
+                });
     }
 
     /** A reader writes out every digit, so an exponent must not stand for more than an object could hold. */
@@ -160,7 +165,7 @@ public final class SimpleValues {
         BigDecimal whole = digits > 0 ? value.setScale(0, RoundingMode.DOWN) : BigDecimal.ZERO;
         if (whole.compareTo(value) != 0)
             throw tooWide(ValueReader.shown(value) + " is not a whole number, as a BigInteger is", type);
-        return type.mayBeWider() && value.scale() >= -MAX_KEPT_EXPONENT ? value : whole;
+        return !type.isRounded() && value.scale() >= -MAX_KEPT_EXPONENT ? value : whole;
     }
 
     /** Its digits are kept if some program may read them. */
@@ -168,7 +173,7 @@ public final class SimpleValues {
         double value = real(json, BigDecimal::doubleValue);
         if (!isWidened && Float.isInfinite((float) value) && !Double.isInfinite(value))
             throw tooWide(value + " is too large for a float", type);
-        return type.mayBeWider() ? value : real(json, BigDecimal::floatValue);
+        return type.isRounded() ? real(json, BigDecimal::floatValue) : value;
     }
 
     private static double real(Object json, ToDoubleFunction<BigDecimal> round) {

@@ -15,10 +15,11 @@ import org.jspecify.annotations.Nullable;
  * @param arguments what it holds
  * @param parts the names of those, for a key that is a record
  * @param isCoded whether a {@link Codec} has stored it. Tools see only its bytes
- * @param mayBeWider whether a program may have widened this number, though the heap has no {@link TypeNotes note} of that
+ * @param width how well that is known, for a number that can be widened
+ *
  */
 public record HeapType(
-        Form form, String name, List<HeapType> arguments, List<String> parts, boolean isCoded, boolean mayBeWider) {
+        Form form, String name, List<HeapType> arguments, List<String> parts, boolean isCoded, Width width) {
     /** The name of what may be any record. */
     public static final String ANY = Object.class.getName();
 
@@ -37,7 +38,21 @@ public record HeapType(
     }
 
     public HeapType(Form form, String name, List<HeapType> arguments, List<String> parts) {
-        this(form, name, arguments, parts, false, false);
+        this(form, name, arguments, parts, false, Width.EXACT);
+    }
+
+    /** What the heap's {@link TypeNotes notes} say of a number. */
+    public enum Width {
+        /** Nothing, so this is only its first type. */
+        UNKNOWN,
+        /** It is the widest since notes were first kept, but a program may have widened it before that. */
+        LATEST,
+        EXACT
+    }
+
+    /** Whether only the user can say how wide it is. */
+    public boolean mayBeWider() {
+        return width == Width.UNKNOWN;
     }
 
     /** A type that has no arguments. */
@@ -47,10 +62,10 @@ public record HeapType(
 
     /** @param declared such as {@code Map<String,List<enum Side>>}. What a codec has stored is only bytes */
     public static HeapType parse(String declared) {
-        return parse(declared, true);
+        return parse(declared, Width.UNKNOWN);
     }
 
-    static HeapType parse(String declared, boolean mayBeWider) {
+    static HeapType parse(String declared, Width width) {
         if (declared.equals("Ref")) return of(Form.HANDLE, ANY);
         int open = declared.indexOf('<');
         if (open < 0) {
@@ -64,17 +79,14 @@ public record HeapType(
                     List.of(),
                     List.of(),
                     isCoded,
-                    mayBeWider && SimpleTypes.mayWiden(declared));
+                    SimpleTypes.mayWiden(declared) ? width : Width.EXACT);
         }
         List<String> arguments = Component.argumentsOf(declared);
         String name = declared.substring(0, open);
         Form form = Form.valueOf(name.toUpperCase(Locale.ROOT));
         if (form == Form.HANDLE) return of(form, arguments.get(0));
         return new HeapType(
-                form,
-                name,
-                arguments.stream().map(each -> parse(each, mayBeWider)).toList(),
-                List.of());
+                form, name, arguments.stream().map(each -> parse(each, width)).toList(), List.of());
     }
 
     /** Of the element at this place in a collection's plain value. */
@@ -122,7 +134,7 @@ public record HeapType(
     /** Whether it is, or holds, a number with fewer digits than its plain values can have, and that no program has widened. */
     public boolean isRounded() {
         if (form != Form.SIMPLE) return arguments.stream().anyMatch(HeapType::isRounded);
-        return !mayBeWider && simple().structure() instanceof Structure.Rounded;
+        return width == Width.EXACT && simple().structure() instanceof Structure.Rounded;
     }
 
     /** What a program that has this simple type would store for the value that it reads. */

@@ -135,7 +135,7 @@ public record PlainField(HeapTypes types, HeapTypes.Declared record, int positio
         if (given == null || given instanceof Partial) return given;
         if (type.form() == HeapType.Form.OPTIONAL) return flatten(type.elementAt(0), given, rounds);
         if (given instanceof PlainRecord nested) return nested.nestedIn(type, rounds);
-        if (!type.isCollection()) return rounds && type.mayBeWider() ? type.rounded(given) : given;
+        if (!type.isCollection()) return rounds && type.width() != HeapType.Width.EXACT ? type.rounded(given) : given;
         List<@Nullable Object> parts = new ArrayList<>();
         for (Object each : (List<?>) given) parts.add(flatten(type.elementAt(parts.size()), each, rounds));
         if (Partial.isAmong(parts)) return Partial.ofCollection(parts, whole -> distinct(type, whole));

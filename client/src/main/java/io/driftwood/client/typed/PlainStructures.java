@@ -40,7 +40,7 @@ final class PlainStructures {
     private static Structure ofSimple(HeapType type) {
         Structure own = type.simple().structure();
         if (!(own instanceof Structure.Rounded number)) return own;
-        return type.mayBeWider() ? Structure.Plain.VALUE : new Structure.Narrow(number.round());
+        return type.isRounded() ? new Structure.Narrow(number.round()) : Structure.Plain.VALUE;
     }
 
     private Structure ofPlace(HeapType type) {

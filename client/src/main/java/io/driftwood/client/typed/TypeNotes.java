@@ -8,20 +8,21 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.IntStream;
 
 /**
  * What programs have declared of a component after its first declaration, which never changes: how wide its numbers are, and whether it is
  * retired. Tools have no classes to learn that from.
  *
  * <p>The notes are the fields of a line that has no name, which earlier releases skip and keep. Each is a record's name, a component's
- * name, and then a type or {@code retired}. They are only ever added. A width is noted even if it is the first one, since a component
- * with no such note may have been widened by a program that noted nothing.
+ * name, and then a type, {@code retired} or {@code new}. They are only ever added. A width is noted even if it is the first one, since a component
+ * with no such note may have been widened by a program that noted nothing. Only one that is noted as
+ * {@code new}, when it is first declared, is sure to have all its widenings noted.
  */
 final class TypeNotes {
     static final int SINCE_PROTOCOL = 12;
 
     private static final String RETIRED = "retired";
+    private static final String NEW = "new";
 
     /** By the record's name and the component's. */
     private final Map<String, List<String>> notes = new HashMap<>();
@@ -37,21 +38,25 @@ final class TypeNotes {
         }
     }
 
-    /** @param record in the heap's {@link Spelling} */
-    static List<String> of(List<Entry> entries, Entry record, List<Integer> retiredPositions) {
-        List<String> firsts = IntStream.of(TypeLines.linesOf(entries, record.name()))
-                .mapToObj(entries::get)
-                .flatMap(line -> line.fields().stream())
-                .toList();
+    /**
+     * @param before the lines before the program's declaration
+     * @param record in the heap's {@link Spelling}
+     */
+    static List<String> of(List<Entry> before, Entry record, List<Integer> retiredPositions) {
+        Map<String, String> firstTypes = new HashMap<>();
+        for (int line : TypeLines.linesOf(before, record.name()))
+            for (String field : before.get(line).fields())
+                firstTypes.putIfAbsent(Component.nameIn(field), Component.typeIn(field));
         List<String> all = new ArrayList<>();
         for (int at = 0; at < record.fields().size(); at++) {
-            String field = record.fields().get(at);
-            String subject = record.name() + " " + Component.nameIn(field) + " ";
+            String name = Component.nameIn(record.fields().get(at));
+            String type = Component.typeIn(record.fields().get(at));
+            String subject = record.name() + " " + name + " ";
             if (retiredPositions.contains(at)) all.add(subject + RETIRED);
-            boolean mayBeWidened = firsts.stream()
-                    .anyMatch(first -> Component.nameIn(first).equals(Component.nameIn(field))
-                            && SimpleTypes.mayWiden(Component.typeIn(first)));
-            if (mayBeWidened) all.add(subject + Component.typeIn(field));
+            if (!SimpleTypes.mayWiden(firstTypes.getOrDefault(name, type))) continue;
+            if (!firstTypes.containsKey(name)) all.add(subject + NEW);
+            // So that a program which declares it again has nothing to add.
+            all.add(subject + type);
         }
         return all;
     }
@@ -78,10 +83,14 @@ final class TypeNotes {
 
     /** With each of its numbers as wide as any program has declared it. */
     HeapType typeOf(String record, Component component) {
-        List<String> widths = about(record, component).stream()
-                .filter(note -> !note.equals(RETIRED))
+        List<String> all = about(record, component);
+        List<String> widths = all.stream()
+                .filter(note -> !note.equals(RETIRED) && !note.equals(NEW))
                 .toList();
-        return HeapType.parse(widths.stream().reduce(component.type(), SimpleTypes::widest), widths.isEmpty());
+        HeapType.Width known = all.contains(NEW)
+                ? HeapType.Width.EXACT
+                : widths.isEmpty() ? HeapType.Width.UNKNOWN : HeapType.Width.LATEST;
+        return HeapType.parse(widths.stream().reduce(component.type(), SimpleTypes::widest), known);
     }
 
     private List<String> about(String record, Component component) {

@@ -280,8 +280,7 @@ final class TypeRegistry {
             if (!addsNotes) return;
             List<String> notes = new ArrayList<>();
             for (RecordLayout layout : layouts)
-                notes.addAll(
-                        TypeNotes.of(entries, requireNonNull(own.get(layout.type)), layout.shape.retiredPositions));
+                notes.addAll(TypeNotes.of(before, requireNonNull(own.get(layout.type)), layout.shape.retiredPositions));
             TypeNotes.add(entries, notes);
         });
     }
