@@ -2,6 +2,7 @@ package io.driftwood.gateway;
 
 import static java.util.Objects.requireNonNull;
 
+import io.driftwood.admin.json.KnownTypes;
 import io.driftwood.admin.json.ValueReader;
 import io.driftwood.admin.json.ValueWriter;
 import io.driftwood.client.BadArgumentException;
@@ -176,6 +177,10 @@ final class ObjectCalls {
     static void add(RpcCall call) {
         Work work = Work.of(call);
         Held handle = work.held(call.json("handle"));
+        KnownTypes known = work.table().heap.types();
+        // A program may have widened it since.
+        if (!known.isRecent()
+                && !fieldOf(work, handle, call.text("field")).type().name().equals("long")) known.readAgain();
         PlainField field = fieldOf(work, handle, call.text("field"));
         long own = switch (field.type().name()) {
             case "long" -> Long.MAX_VALUE;

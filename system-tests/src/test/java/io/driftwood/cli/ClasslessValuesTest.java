@@ -65,6 +65,9 @@ class ClasslessValuesTest {
     @HeapName("Spot")
     record Spot(long cents, String desk) implements AnyRate {}
 
+    @HeapName("Capped")
+    record Capped(double value, long cents, long cap) implements AnyRate {}
+
     sealed interface AnyRate {}
 
     private final EmbeddedCluster cluster = EmbeddedCluster.start();
@@ -221,8 +224,33 @@ class ClasslessValuesTest {
         var any = HeapMap.open(wider, "rates", String.class, AnyRate.class);
         ValueRulesTest.dropNotes(heap);
         Schema.declare(heap, Rate.class);
-        assertTrue(new OrderWriter.Import(heap).put("rates", "k", Map.of("@type", "Rate", "value", 0.1)));
-        assertEquals(new OneOfRates(0.1, 0), any.get(wider.scope(), "k"));
+        assertTrue(new OrderWriter.Import(heap)
+                .put("rates", "k", Map.of("@type", "Rate", "value", 0.1, "cents", 1L << 40)));
+        assertEquals(new OneOfRates(0.1, 1L << 40), any.get(wider.scope(), "k"));
+    }
+
+    @Test
+    void aWholeValueWithNoTypeIsNotTakenForAPartOfAnotherRecord() {
+        HeapMap.open(schema, "rates", String.class, Rate.class).close();
+        Schema wider = Schema.declare(heap, AnyRate.class);
+        HeapMap.open(wider, "rates", String.class, AnyRate.class).put(wider.scope(), "k", new Capped(1, 2, 3));
+        assertFalse(new OrderWriter.Import(heap).put("rates", "k", Map.of("value", 4, "cents", 5)));
+        assertTrue(new OrderWriter.Import(heap).put("rates", "k", Map.of("value", 4)));
+    }
+
+    @Test
+    void aReadingFromBeforeAWideningDropsNoElement() {
+        HeapTypes types = lines.types().current();
+        HeapTypes.Declared sample = requireNonNull(types.named("Sample"));
+        List<Double> alike = List.of(20000000.25, 20000000.75);
+        assertEquals(alike, types.withoutRepeats(sample.types().get(sample.positionOf("rates")), alike));
+    }
+
+    @Test
+    void equalArraysInASetAreCounted() {
+        put("{'seals':['AA==','AA==']}");
+        assertTrue(holds("seals", "['AA==','AA==']"));
+        assertFalse(holds("seals", "['AA==']"));
     }
 
     @Test

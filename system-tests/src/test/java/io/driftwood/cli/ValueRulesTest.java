@@ -202,6 +202,11 @@ class ValueRulesTest {
                 if (!each.equals(TYPE) && Objects.equals(old.get(each), next.get(each)) && random.nextBoolean())
                     given.remove(each);
             verdict = misspell(given, next, verdict);
+            // It may be a whole order, from an export that is older than the other record.
+            if (old.containsKey("degrees")
+                    && !given.containsKey(TYPE)
+                    && Stream.of(First.Order.class.getRecordComponents())
+                            .allMatch(each -> given.containsKey(each.getName()))) verdict = Verdict.REFUSED;
         }
         String what = writer + " gave " + given + " for " + old;
         boolean isStored = writer.put(MAP, key, given);
@@ -256,8 +261,8 @@ class ValueRulesTest {
                 return Verdict.REFUSED;
             }
             case 3 -> {
-                if (hasNotes) given.put("slots", 1L << 40);
-                return hasNotes ? Verdict.REFUSED : verdict;
+                if (hasAllNotes) given.put("slots", 1L << 40);
+                return hasAllNotes ? Verdict.REFUSED : verdict;
             }
             default -> {}
         }

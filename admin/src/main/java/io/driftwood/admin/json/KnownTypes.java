@@ -66,7 +66,8 @@ public final class KnownTypes {
         return latest.types;
     }
 
-    boolean isRecent() {
+    /** Whether a limit or a rounding may go by this reading, without another. */
+    public boolean isRecent() {
         return System.nanoTime() - latest.beganNs < MAX_RECENT_NS;
     }
 
@@ -99,7 +100,7 @@ public final class KnownTypes {
                 || !type.isRounded()
                 || type.rounded(number).equals(number)
                 || latest.explained.contains(DIGITS)) return;
-        // Unless an earlier release's tools have stored it.
+        // Unless its program found no room for the note.
         if (current() == readAgain()) latest.explained.add(DIGITS);
     }
 

@@ -76,16 +76,24 @@ record Entries(Structure keys, @Nullable Structure values, boolean isList) imple
         // The looks only say where to begin searching.
         Matching likely = new Matching(old.size(), next.size());
         likely.pair(keysOf(old, Sight.KNOWN), keysOf(next, Sight.KNOWN), entry -> true);
+        // To a program two arrays are never equal, so what holds one may be there twice.
+        boolean counts = !(expected instanceof Partial) && holdsArray(stored);
+        if (counts && old.size() != next.size()) return false;
         BitSet found = new BitSet();
         for (int entry = 0; entry < next.size(); entry++) {
             List<?> one = next.get(entry);
             int first = likely.sourceOf(entry) == Matching.NEW ? entry : likely.sourceOf(entry);
-            int source = likely.search(first, at -> isMatch(old.get(at), one, sight));
+            int source = likely.search(first, at -> !(counts && found.get(at)) && isMatch(old.get(at), one, sight));
             if (source == Matching.NEW) return false;
             found.set(source);
         }
         return IntStream.range(0, old.size())
                 .allMatch(at -> found.get(at) || next.stream().anyMatch(one -> isMatch(old.get(at), one, sight)));
+    }
+
+    private static boolean holdsArray(@Nullable Object plain) {
+        return plain instanceof byte[]
+                || (plain instanceof List<?> list && list.stream().anyMatch(Entries::holdsArray));
     }
 
     private boolean isMatch(List<?> stored, List<?> expected, Sight sight) {

@@ -43,9 +43,9 @@ public record HeapType(
 
     /** What the heap's {@link TypeNotes notes} say of a number. */
     public enum Width {
-        /** Nothing, so this is only its first type. */
+        /** Nothing that counts, so this is only its first type. */
         UNKNOWN,
-        /** It is the widest since notes were first kept, but a program may have widened it before that. */
+        /** A program that has widened its record has it so, but another may have widened it before notes were kept. */
         LATEST,
         EXACT
     }

@@ -107,9 +107,7 @@ public final class HeapTypes {
                     entry.original(),
                     TypeLines.linesOf(entries, entry.name()).length > 1,
                     components,
-                    components.stream()
-                            .map(each -> notes.typeOf(entry.name(), each))
-                            .toList(),
+                    notes.typesOf(entry.name(), components),
                     IntStream.range(0, components.size())
                             .filter(at -> notes.isRetired(entry.name(), components.get(at)))
                             .boxed()

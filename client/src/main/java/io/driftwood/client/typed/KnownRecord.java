@@ -8,9 +8,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param label what messages call it
  * @param size how many positions it knows of
+ * @param original how many its first declaration had. A class does not know, and gives its size
  * @param hidden the positions that the writer's class has {@link Retired}, and so has no member for
  */
-record KnownRecord(String name, String label, int size, List<Member> members, List<Integer> hidden) {
+record KnownRecord(String name, String label, int size, int original, List<Member> members, List<Integer> hidden) {
     /**
      * One of its components.
      *

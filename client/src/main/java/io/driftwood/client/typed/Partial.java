@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * components out or does not say which record it is, or a collection that holds such a one. A {@link Structure} completes it.
  *
  * <ol>
- *   <li>A record with no name is of the record that it replaces.
+ *   <li>A record with no name is of the record that it replaces, if it is plainly a part of one.
  *   <li>One that names another record inherits nothing. If it is not whole, it may be meant as a change, so it must drop no data.
  *   <li>If its writer says what it knows, that decides instead, as a program's classes do.
  *   <li>A component that its writer only carries along never takes the place of other data.
@@ -98,7 +98,9 @@ final class Partial {
     @Nullable
     Partial as(KnownRecord other) {
         if (other.name().equals(record().name())) return this;
-        if (isNamed()) return null;
+        // One with all that its record first had may be a whole one, from an export that is older than the other
+        // record.
+        if (isNamed() || parts.stream().limit(record().original()).noneMatch(part -> part == LEFT_OUT)) return null;
         List<@Nullable Object> moved = new ArrayList<>(Collections.nCopies(other.size(), LEFT_OUT));
         for (KnownRecord.Member own : record().members()) {
             if (parts.get(own.position()) == LEFT_OUT) continue;
@@ -115,7 +117,7 @@ final class Partial {
         if (same != null) return same;
         if (!isNamed())
             throw new WrongTypeException("it holds a " + other.name() + ", and this value, which does not say"
-                    + " which record it is, has components of a " + record().name() + ". Give its \"@type\"");
+                    + " which record it is, may be a " + record().name() + ". Give its \"@type\"");
         if (!wouldDrop(other, stored)) return this;
         if (naming.known() != null)
             throw Structure.wouldLose("it holds a " + other.name() + " with more than this program knows of");

@@ -39,8 +39,7 @@ final class PlainStructures {
     /** A tool sees all of a number's digits, so it has none to inherit. */
     private static Structure ofSimple(HeapType type) {
         Structure own = type.simple().structure();
-        if (!(own instanceof Structure.Rounded number)) return own;
-        return type.isRounded() ? new Structure.Narrow(number.round()) : Structure.Plain.VALUE;
+        return own instanceof Structure.Rounded ? Structure.Plain.VALUE : own;
     }
 
     private Structure ofPlace(HeapType type) {
@@ -72,7 +71,7 @@ final class PlainStructures {
                     type.empty(),
                     record.retired().contains(at)));
         }
-        return new KnownRecord(record.name(), record.name(), members.size(), members, List.of());
+        return new KnownRecord(record.name(), record.name(), members.size(), record.original(), members, List.of());
     }
 
     List<?> withoutRepeats(HeapType collection, List<?> plain) {

@@ -173,6 +173,7 @@ final class RecordShape {
                 nameOf(type),
                 type.getSimpleName(),
                 declarations.size(),
+                declarations.size(),
                 members.stream().map(Member::asKnown).toList(),
                 retiredPositions);
         mayReadRounded = members.stream().anyMatch(Member::mayReadRounded);

@@ -177,12 +177,4 @@ interface Structure {
             return round.apply(stored).equals(written) ? stored : written;
         }
     }
-
-    /** A number of a type that no program has widened. Any further digits were stored by a tool, and no program can read them. */
-    record Narrow(UnaryOperator<Object> round) implements Whole {
-        @Override
-        public Object look(Object plain, Sight sight) {
-            return round.apply(plain);
-        }
-    }
 }

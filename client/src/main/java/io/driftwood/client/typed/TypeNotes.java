@@ -81,16 +81,25 @@ final class TypeNotes {
         return about(record, component).contains(RETIRED);
     }
 
-    /** With each of its numbers as wide as any program has declared it. */
-    HeapType typeOf(String record, Component component) {
-        List<String> all = about(record, component);
-        List<String> widths = all.stream()
+    /** Each with its numbers as wide as any program has declared them. */
+    List<HeapType> typesOf(String record, List<Component> components) {
+        // Without a widening, the notes of an older record may all be from a program that is older than the one that
+        // widened it.
+        boolean hasWidening =
+                components.stream().anyMatch(each -> !widest(record, each).equals(each.type()));
+        List<HeapType> types = new ArrayList<>();
+        for (Component each : components) {
+            List<String> all = about(record, each);
+            HeapType.Width known = hasWidening && !all.isEmpty() ? HeapType.Width.LATEST : HeapType.Width.UNKNOWN;
+            types.add(HeapType.parse(widest(record, each), all.contains(NEW) ? HeapType.Width.EXACT : known));
+        }
+        return List.copyOf(types);
+    }
+
+    private String widest(String record, Component component) {
+        return about(record, component).stream()
                 .filter(note -> !note.equals(RETIRED) && !note.equals(NEW))
-                .toList();
-        HeapType.Width known = all.contains(NEW)
-                ? HeapType.Width.EXACT
-                : widths.isEmpty() ? HeapType.Width.UNKNOWN : HeapType.Width.LATEST;
-        return HeapType.parse(widths.stream().reduce(component.type(), SimpleTypes::widest), known);
+                .reduce(component.type(), SimpleTypes::widest);
     }
 
     private List<String> about(String record, Component component) {
