@@ -25,9 +25,9 @@ takes Java's very path. Any other is a `Partial`, as is each collection above it
 
 They are one line with no name, which release 0.2.0 skips and keeps. To rewrite a field's type would make older programs' `declare` throw.
 
-- **A width is noted even if it is the first.** Otherwise "never widened" and "widened under 0.2.0" look the same. Only the second takes `widened`.
+- **A width is noted even if it is the first.** With a note that a component is new, that tells "never widened" from "widened under 0.2.0".
 - **Only a component that was first declared with notes is rounded.** At first any note was enough. But after an upgrade, a program with a `float` may declare before one that widened it under 0.2.0, and
-  tools would then have cut every `double` in silence. A refusal in that state harms nothing, so limits go by any note. An older `float` still keeps a double's digits, which Java reads rounded.
+  tools would then have cut every `double` in silence. For the same reason `widened` counts for such a record until a widening of it is noted. An older `float` still keeps a double's digits, which Java reads rounded.
 - **A note never stops a program from starting.** A full heap, or a full registry, does without.
 - **A tool's reading can be older than a widening.** It reads again before it refuses a number, and when it meets more digits than it expects. It also does before it rounds one, if its
   reading is over a second old. So for a second after a deploy, a new number may still be rounded, as an older Java program's would be.

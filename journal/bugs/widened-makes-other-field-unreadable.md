@@ -9,8 +9,8 @@ No version of the Java program could read those records.
 
 **Cause.** The heap kept only a component's first type, so the user had to say that something was widened, and could not say what.
 
-**Fix.** `declare` [notes each component's width](../one-set-of-rules.md#the-heaps-notes), and tools check a number against the widest. The option counts only for a component
-with no note, which no program has declared under protocol 12.
+**Fix.** `declare` [notes each component's width](../one-set-of-rules.md#the-heaps-notes), and tools check a number against the widest. The option counts only for a record
+from before protocol 12, of which [no widening has been noted](stale-width-note-rounds-digits.md).
 
 **Tests.** `ValueRulesTest`, with notes and without, and `ClasslessValuesTest.aToolThatHasBeenRunningLearnsOfAWideningAndOfANewRecord`.
 
