@@ -74,7 +74,7 @@ class IndexUpgradeTest extends ClusterCase {
     IndexUpgradeTest() throws IOException {}
 
     @Test
-    void legacyIndexesThatNoProgramHasReplacedAreReplacedWhileTheyAreUsed() throws IOException {
+    void legacyIndexesThatNoProgramHasReplacedAreReplacedAndThenUsedThroughAnUpgrade() throws IOException {
         Deployment nodes = closing(new Deployment(directory(), lowestPort()));
         var commands = new Commands(directory(), Map.of("DRIFTWOOD_SEEDS", nodes.seeds()));
         nodes.start(List.of(release.resolve("driftwood").toString(), "node"), NAME, 1, 2, 3);
@@ -91,7 +91,6 @@ class IndexUpgradeTest extends ClusterCase {
         Path next = ReleaseJars.build(Path.of("..").toRealPath(), NEXT_RELEASE, System.out::println);
         restartAll(nodes, List.of(next.resolve("driftwood").toString(), "node"));
         succeed(next, "finish-upgrade", "--seeds", nodes.seeds());
-        restartAll(nodes, LocalNode.command());
         commands.succeeds("get orders", "Legacy indexes: port, voyage, customer, note.");
 
         Schema schema = Schema.declare(closing(Driftwood.connect(nodes.options().deadline(PATIENCE))), Order.class);
@@ -113,6 +112,17 @@ class IndexUpgradeTest extends ClusterCase {
                 indexesOf(schema, unaware));
         assertFalse(commands.succeeds("get orders").contains("Legacy"));
         HeapMap.open(schema, "orders", Integer.class, Order.class).put(schema.scope(), -1, order(1, 1));
+        for (int node = 1; node <= 3; node++) {
+            nodes.stop(node);
+            nodes.start(LocalNode.command(), NAME, node);
+            nodes.awaitLog(node, ": leads");
+            nodes.awaitWell(3);
+            awaitProgress(load);
+        }
+        commands.succeeds("finish-upgrade");
+        Index<Order, Integer> another = Index.of("port", Integer.class, Order::bay);
+        assertThrows(
+                DeclarationException.class, () -> HeapMap.open(schema, "orders", Integer.class, Order.class, another));
         awaitProgress(load);
         isOver.set(true);
         load.join();
