@@ -33,3 +33,19 @@ A signal's handler, or a finalizer, can run between any two steps of a call, and
 - **Reading.** To let the inner call read on needs every step of the outer one to be atomic, from the read to the splitting of lines. A thread of the package's own is simple, and costs a wake-up.
 - **Writing.** A re-entrant lock lets a handler's request into the middle of a half-written one. It also stops other threads for as long as the handler runs, which may be waiting for them. A second thread would cost a second wake-up.
   So a request goes in parts that a pipe takes atomically, and the gateway joins them. That deleted both locks, and the queue of closings.
+
+## Cost
+
+These are rough figures, from three cores of a busy machine that also ran the three nodes. The two packages ran in turn, three times, and each cell is the range of the three medians, in µs. A large record has 50 nested ones.
+
+| | 0.2.0 | Now |
+|---|---|---|
+| Small `get` | 540 to 1,071 | 575 to 804 |
+| Large `get` | 492 to 1,034 | 698 to 783 |
+| Small `put` | 3,569 to 6,859 | 5,351 to 5,889 |
+| Large `put` | 5,812 to 6,590 | 4,546 to 4,936 |
+| Small `get`, with a class that lacks components | 611 to 814 | 552 to 1,035 |
+| Small `put` of that | 4,717 to 5,803 | 4,731 to 5,424 |
+| `scope.receive`, as a mean | 4,565 to 6,164 | 2,963 to 4,310 |
+
+The noise hides the reader's wake-up, which should show on a quiet machine. A receive is quicker, since it no longer waits for its acknowledgement.
