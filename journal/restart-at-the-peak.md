@@ -68,6 +68,8 @@ Collection held a turn for at most 5.7 ms in these eighteen runs, twice over 5, 
 
 ## What is left
 
+[Later work](returning-node.md) traced the first two of these.
+
 - The node takes 20 s from its last copy to its vote, however fast it is sent the log. By elimination that is its own reading back and applying, which were not profiled. Its three followers each read through the others' records,
   and share one core with the JIT and their own checkpoints, while the loop's core has little to do.
 - The lead comes back to a JVM that has never served a read, which costs [a second](repair-under-load.md#one-node-killed-and-restarted) or two. Most of the runs above ended before that. In one that did not, two seconds had a p99 of about 300 ms.

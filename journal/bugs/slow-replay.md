@@ -1,6 +1,6 @@
 # slow-replay: a node that reads its log no faster than it grows never catches up, and may be handed a lead
 
-**Status.** Open.
+**Status.** Fixed in 0.3.0.
 
 **Found by** seed 21101114, at `253f0d8d` and `e7596f0b`: "the cluster does not repair itself". [Earlier seeds](../reviewing-the-checks.md#slow-replays) were alike. It has not been seen on real processes.
 
@@ -12,6 +12,7 @@ A member counts as ready to lead with up to 2 MiB still to apply, whatever that 
 
 **Wrong guess.** The leader's applied index seemed stuck, as if a read had been lost. Its reads were only seconds old.
 
-**What is left to try.** Judge readiness by the time that a member needs. Bound the reads that a checkpoint has waiting. Production's cache is 16 MiB and it reads 256 KiB at a time, so it would take a far heavier load there.
+**Fix.** [Readiness is judged by time](restarted-node-stalls-its-shard.md), so such a node is handed no lead, and gives up one that it has won. Its groups [share their reads](restart-rereads-log-for-each-shard.md).
+A disk that reads more slowly than the log grows still can't catch up.
 
-**Test.** `FailingSeedsTest.aNodeWithASlowDiskCatchesUpUnderLoad` is expected to fail.
+**Tests.** `ReturningNodeTest`, and `FailingSeedsTest.aNodeWithASlowDiskCatchesUpUnderLoad`. That seed also passed after a mere change of schedule, so it proves little.
