@@ -23,3 +23,12 @@ These were rejected by argument, and not built:
 **Tests.** `BlocksTest.pagesThatFreedBlocksSharedGoBack` asks the kernel which pages are resident. With blocks from `malloc`, 16 MB of 32 stayed at 8,264 bytes. `aHelperThatIsBehindKeepsNoBlockFromBeingUsedAgain` fails then too, and `blocksKeepTheirBytesWhileOthersAreFreedAndDiscarded` races three threads with the helper. `FreedMemoryTest` no longer counts the bytes that the helper is offered, since it is offered none.
 
 **Cost.** A large object takes up to a sixty-fourth more. Each of 16 arenas may keep 1 MiB, where up to 64 MiB could wait before. Each size in use reserves 4 MiB of addresses. Where transparent huge pages are always on, large objects no longer get them.
+
+Small blocks are slower, and large ones quicker. These are rough figures, from two runs of each build on shared cores, of adding a record to a `NativeQueue` of 32 and dropping one. No whole call was timed.
+
+| record | before | after |
+|---|--:|--:|
+| 24 bytes, like a write's recorded reply | 50 to 76 ns | 77 to 162 ns |
+| 20,000 bytes | 8 to 23 µs | 0.6 to 1.4 µs |
+
+**On real processes** the same case then had at most 448 MiB resident when empty, and 2,453 when full, in one run.

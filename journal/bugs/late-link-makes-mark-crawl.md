@@ -12,6 +12,6 @@
 
 Two cheaper ways were rejected by argument. To look at both ends misses a link in the middle. To let any wide object be a waypoint puts many in each local stretch, and their probes use up the eight visits that an object allows.
 
-**Tests.** `DeepGraphTest` has the shape `CHAIN_OF_CHUNKS`.
+**Tests.** `DeepGraphTest` has the shape `CHAIN_OF_CHUNKS`. Without the fix its cycle takes 3.5 s, where 2.5 are allowed. On real processes the same list then gave cycles of 1.0 to 3.4 s and no refusal, in one run. Its fields for items were empty; chunks that are full of items were not tried.
 
 **Cost.** In a deep mark, a round may read each field of an unmarked wide object eight times, as it does a narrow one's. The second queue takes up to 1 MiB. A usual mark never begins a round.
