@@ -23,6 +23,7 @@ The cluster then has two domains, its groups get three members there, and `statu
 
 A drain of such a domain's last running node is refused, as one is that would leave two nodes. I had first allowed it. But to drain a node before adding its successor is an ordinary mistake, and would have turned R13 off for every shard.
 To have that drain wait instead would need a draining node to count while it runs, and a reboot of it would then have given the domain up.
+An independent check found that the refusal also met a repeated drain of a fourth domain's only node, which was no longer counted itself (`LostDomainTest.theDrainOfAFourthDomainsOnlyNodeCanBeRepeated`).
 
 A dead node that holds nothing does not count, or a cluster of two hosts that had replaced one would make no more shards. Nor is a node whose label was left out a further zone, if its host has one.
 I had first counted it, and a new shard on zones a, b and that one could find no third member that suited both zones and hosts.

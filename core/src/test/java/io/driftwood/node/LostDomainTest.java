@@ -159,6 +159,16 @@ class LostDomainTest {
         assertEquals(List.of(), cluster.awaitSettled(6).problems());
     }
 
+    @Test
+    void theDrainOfAFourthDomainsOnlyNodeCanBeRepeated() {
+        try (TestCluster four = TestCluster.of(4)) {
+            for (int times = 0; times < 2; times++) {
+                TestCluster.Answer answer = four.command(AdminCommand.DRAIN, "n4");
+                assertTrue(answer.ok(), answer.text());
+            }
+        }
+    }
+
     private void loseOneWhileAway(int away) {
         nodesOf(away).forEach(cluster::kill);
         cluster.run(10 * TestCluster.SETTINGS.graceNs());

@@ -57,6 +57,7 @@ final class Separation {
 
     /** The largest level that would be left with two domains without the node. One that is silent and empty may soon not count. */
     Optional<Level> needs(NodeModel node) {
+        if (!counted.contains(node)) return Optional.empty();
         return levels.stream()
                 .filter(level -> count(labelled(counted, level), level) == REPLICATION_FACTOR)
                 .filter(level -> counted.stream()
