@@ -35,6 +35,8 @@ final class Reconfigurer {
 
     private long tickIndex;
 
+    private final long electedNs;
+
     /** When this leader last changed the configuration, or was elected. */
     private long changedNs;
 
@@ -46,7 +48,8 @@ final class Reconfigurer {
         context = member.context();
         log = member.log();
         crowding = new Crowding(member);
-        changedNs = context.nowNs();
+        electedNs = context.nowNs();
+        changedNs = electedNs;
         recentIndex = log.commitIndex();
         tickIndex = recentIndex;
     }
@@ -217,7 +220,9 @@ final class Reconfigurer {
 
     /** A change that can't be committed would only leave the recovery that must follow with fewer voters to count on (R10). */
     private boolean restAreAnswering(Leader leader, Progress leaving) {
-        return isMajorityWithout(leader, leaving, Progress::isAnswering);
+        // A new leader takes every follower for answering, though some may have been cut off since before it was
+        // elected.
+        return isMajorityWithout(leader, leaving, voter -> voter.isAnswering() && voter.hasAnsweredSince(electedNs));
     }
 
     /** R9. The order is the directory's, which keeps each configuration on the way from having a majority in one zone. */
