@@ -34,6 +34,11 @@ and it is [last-of-directory-needs-salvage](last-of-directory-needs-salvage.md).
 The simulator compares each map with the one before, which catches the planted `repair-crowds-a-domain`.
 
 Tests that asked for the old repair now ask for its absence: three in `ZonePlacementTest`, and one in `ZoneOutageTest`, which also no longer excuses any shard for a majority in one zone. Those of the record of lone deaths went with it.
-The simulator now replaces a destroyed machine in its own domain, and always does if it was the last there.
+The simulator now replaces a destroyed machine in its own domain, and always does if it was the last there, since no repair could end otherwise.
+
+A second reader found two checks weaker for this, and they still are:
+
+- That fault no longer leaves a third domain gone under load. Only the lost majority does, with `recover --gone`. A drain of a stopped domain has only scripted tests.
+- `DomainCheck` asks nothing of a group in a founding while one of its nodes has yet to say where it is. No program has joined by then. And its check of R15 reads only placements, so voters that crowd a domain rest on `HostsTest` and on the check of R13.
 
 **Cost.** While a third domain is down, its shards have two replicas, and wait while either is away. Before, they had three on nodes that had the room. A restore whose plan shares domains opens later, by the time that the moves take.
