@@ -174,6 +174,7 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | [Salvaged lists](salvaged-lists.md) | Repair a list once, when it is opened | Guessing in each call had bred three bugs |
 | [Declared types](declared-types.md) | Refuse a type unless all its values can be stored, and compare zoned times by instant and zone | Reading all that `declare` accepts found five more faults |
 | [One set of rules for values](one-set-of-rules.md) | One merge and one equality for every writer, and the heap notes widths and retirements | About twenty bugs were disagreements among Java, `import` and Python |
+| [Python's values and calls](python-by-declaration.md) | Convert by the declared type both ways, and acknowledge a message only as the caller gets it | Eight losses and wrong answers came of converting by what a value is |
 
 ## Speed and pauses
 

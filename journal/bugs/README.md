@@ -700,3 +700,59 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [repeated-map-key-spoils-export](repeated-map-key-spoils-export.md) | `import` refused what `scan` had printed | fixed |
 | [retired-component-blocks-python](retired-component-blocks-python.md) | Python was refused a change that Java could make | fixed |
 | [widened-makes-other-field-unreadable](widened-makes-other-field-unreadable.md) | one option lifted the limit of every number | fixed |
+| [attach-gives-migrant-second-id](attach-gives-migrant-second-id.md) | `held` and `attach` could give a migrated object a second id | fixed |
+| [backup-starts-again-from-nothing](backup-starts-again-from-nothing.md) | one node's restart makes a backup copy every shard again | **open** |
+| [budget-lets-two-zones-go](budget-lets-two-zones-go.md) | the chart's default budget let two zones be evicted together | fixed |
+| [changes-misses-repeated-element](changes-misses-repeated-element.md) | a set of one array was taken for a set of two | fixed |
+| [chart-backup-goes-to-emptydir](chart-backup-goes-to-emptydir.md) | a backup through the chart's admin pod went with that pod | fixed |
+| [chart-cannot-grow-after-shrinking](chart-cannot-grow-after-shrinking.md) | Helm 4 refused to grow a cluster that had been shrunk by the manual | fixed |
+| [chart-prints-million-as-float](chart-prints-million-as-float.md) | the chart gave a node `1e+06` | fixed |
+| [chart-shrinks-unchecked-when-rendered](chart-shrinks-unchecked-when-rendered.md) | the chart's check against shrinking does nothing under `helm template` | fixed |
+| [drop-is-not-durable](drop-is-not-durable.md) | `views drop` answered before the view's files had gone | fixed |
+| [freed-memory-stays-resident](freed-memory-stays-resident.md) | deleted objects of just over 8 KiB kept half their memory | fixed |
+| [held-lists-index-node-for-map](held-lists-index-node-for-map.md) | `held` listed some whole maps by a node of their index | fixed |
+| [import-refuses-own-export](import-refuses-own-export.md) | an import stopped at a sound line, once it had met some 15,000 regular keys | fixed |
+| [kept-view-deleted-on-io-error](kept-view-deleted-on-io-error.md) | one I/O error made the view server delete a kept view | fixed |
+| [late-link-makes-mark-crawl](late-link-makes-mark-crawl.md) | a chain that is linked after its 64th field got no shortcuts | fixed |
+| [latest-view-ends-in-an-outage](latest-view-ends-in-an-outage.md) | the latest view ended at `--keep`, though no later one could be taken | fixed |
+| [logout-removes-anchors](logout-removes-anchors.md) | anchors that were deleted under a running node were not written again | fixed |
+| [long-exponent-skips-the-bad-line-rule](long-exponent-skips-the-bad-line-rule.md) | one long exponent ended the gateway, and made an import lose its place | fixed |
+| [odd-dict-key-ends-gateway](odd-dict-key-ends-gateway.md) | half a surrogate pair in a dict's key ended the gateway, for every thread | fixed |
+| [old-export-imports-as-other-record](old-export-imports-as-other-record.md) | an unchanged export was imported as another record | fixed |
+| [other-user-turns-anchors-off](other-user-turns-anchors-off.md) | another local user could leave a node with no anchors | fixed |
+| [python-bad-dict-key-ends-gateway](python-bad-dict-key-ends-gateway.md) | one bad key ended the gateway | fixed |
+| [python-call-in-signal-handler-hangs](python-call-in-signal-handler-hangs.md) | a signal's handler that used the heap waited for ever | fixed |
+| [python-decimal-context-rounds-duration](python-decimal-context-rounds-duration.md) | a duration was rounded as it was read, and written back so | fixed |
+| [python-fails-on-earlier-view](python-fails-on-earlier-view.md) | Python could not read a view from before a deploy | fixed |
+| [python-fails-under-gevent](python-fails-under-gevent.md) | under gevent, `connect` said that the gateway had ended | fixed |
+| [python-forward-drops-components](python-forward-drops-components.md) | a record that Python forwarded or moved lost what its dataclass lacked | fixed |
+| [python-get-all-merges-keys](python-get-all-merges-keys.md) | `get_all` gave two keys in one microsecond as one | fixed |
+| [python-interrupt-loses-message](python-interrupt-loses-message.md) | half of the interrupted receives lost their message | fixed |
+| [python-key-class-swaps-parts](python-key-class-swaps-parts.md) | a dataclass as a key read, overwrote and removed another key | fixed |
+| [python-killed-gateway-write-lands-late](python-killed-gateway-write-lands-late.md) | a killed gateway's write landed after a new scope had missed it | fixed |
+| [python-nan-becomes-text](python-nan-becomes-text.md) | a missing string from pandas was stored as "NaN" | fixed |
+| [python-other-record-drops-newer-data](python-other-record-drops-newer-data.md) | Python replaced one record of a sealed interface with another, and what its class lacked was gone | fixed |
+| [python-put-undoes-newer-write](python-put-undoes-newer-write.md) | an instance that Python had read erased what its class lacked | fixed |
+| [python-receive-returns-message-twice](python-receive-returns-message-twice.md) | a pause of five seconds made `scope.receive` return a message twice | fixed |
+| [python-refused-for-what-it-carries](python-refused-for-what-it-carries.md) | Python's write was refused for a component that its class lacked | fixed |
+| [python-resets-uninitialised-field](python-resets-uninitialised-field.md) | reading and putting back erased a field with `init=False` | fixed |
+| [python-scan-ends-short-after-refusal](python-scan-ends-short-after-refusal.md) | a scan that had been refused then seemed to have ended | fixed |
+| [python-second-gateway-joins-another-cluster](python-second-gateway-joins-another-cluster.md) | a later gateway could join another cluster | fixed |
+| [python-str-enum-is-another-string](python-str-enum-is-another-string.md) | a `StrEnum` was stored by its name, and so was another key | fixed |
+| [python-unreadable-message-blocks-channel](python-unreadable-message-blocks-channel.md) | one unreadable message kept a Python worker from all behind it | fixed |
+| [python-unreadable-message-is-lost](python-unreadable-message-is-lost.md) | a commit acknowledged a message that Python could not decode | fixed |
+| [python-whole-float-gains-digits](python-whole-float-gains-digits.md) | `2.0**62` was stored in a `long` as another number | fixed |
+| [reconnecting-reader-loses-view](reconnecting-reader-loses-view.md) | a break of a second lost a reader its view | fixed |
+| [returning-nodes-confirm-during-founding](returning-nodes-confirm-during-founding.md) | nodes that a salvage had left out confirmed writes until the new cluster had opened | fixed |
+| [running-python-misses-widening](running-python-misses-widening.md) | a tool that ran through a widening dropped entries | fixed |
+| [salvage-on-protocol-10-changes-ids](salvage-on-protocol-10-changes-ids.md) | a salvage on protocol 10 changed every object's id | fixed |
+| [salvage-rerun-ignores-without](salvage-rerun-ignores-without.md) | a salvage that lost a node as the rest switched waited for ever | fixed |
+| [second-thread-shows-old-credentials](second-thread-shows-old-credentials.md) | while one thread reloaded credentials, the others dialled with the old | fixed |
+| [small-reads-pass-view-cache](small-reads-pass-view-cache.md) | one batch could load a whole shard past `--cache` | fixed |
+| [stale-width-note-rounds-digits](stale-width-note-rounds-digits.md) | after an upgrade, tools rounded a widened number | fixed |
+| [stuck-group-shields-former-disk](stuck-group-shields-former-disk.md) | while one group was stuck, a swapped-out disk passed for current in all the others | fixed |
+| [unclaimed-replies-fill-view-server](unclaimed-replies-fill-view-server.md) | a client could fill a view server with replies that it never claimed | fixed |
+| [view-finds-later-object](view-finds-later-object.md) | a view found objects that were made after it | fixed |
+| [view-server-keeps-withdrawn-token](view-server-keeps-withdrawn-token.md) | a view server that could not use its new credentials went on admitting a withdrawn token | fixed |
+| [views-of-another-cluster](views-of-another-cluster.md) | a command or a program took another cluster's view for its own | fixed |
+| [views-starve-backup](views-starve-backup.md) | views that followed each other kept a backup out | fixed |
