@@ -243,6 +243,8 @@ record Anchor(
             if (other.log != log) continue;
             other.reaches.forEach((start, reach) -> known.merge(start, reach, Math::max));
             hasSuccessor |= other.start != latest;
+            if (other.mayHaveWritten(latest, foundEnd))
+                known.merge(latest, other.reaches.getOrDefault(other.start, 0L), Math::max);
             replaced.add(each.getKey());
         }
         reaches.putAll(known);
@@ -252,6 +254,16 @@ record Anchor(
         // here, from a snapshot, and the node's own disk would then fall short.
         reaches.putLast(latest, hasSuccessor && foundEnd > reach ? reach : Math.max(reach, foundEnd + 1));
         return foundEnd < reach;
+    }
+
+    /**
+     * Whether a log that names an earlier start went on under this one, before this was recorded: this start found that one's log
+     * current, and then opened a segment of its own.
+     */
+    private boolean mayHaveWritten(long latest, long end) {
+        return start != latest
+                && reaches.getOrDefault(latest, 0L) == foundEnd + 1
+                && (end >>> Integer.SIZE) > (foundEnd >>> Integer.SIZE);
     }
 
     /** All in the log's first batch, so that its end can't move on without the marks. */

@@ -10,6 +10,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.driftwood.raft.MemberStatus;
 import io.driftwood.raft.recovery.FullRestartRecovery;
 import io.driftwood.storage.Storage;
+import io.driftwood.testing.KnownBug;
 import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
@@ -83,6 +84,50 @@ class AnchorTest {
         cluster.putBack(NODES, latest);
         NODES.forEach(cluster::start);
         assertNoneIsTakenForOld();
+    }
+
+    /** The record of starts is a file of its own, and a write of it that fails is tried again half a second later. */
+    @Test
+    void aSnapshotFromBeforeItsStartWasRecordedIsOldToo() {
+        assertUnrecordedSnapshotsAreOld(false);
+    }
+
+    @Test
+    @KnownBug("snapshot-before-start-is-recorded")
+    void evenIfTheNodeHasRestartedSince() {
+        assertUnrecordedSnapshotsAreOld(true);
+    }
+
+    @Test
+    void theLatestDisksAreGoodAfterSnapshotsOfTheSameStartHaveRunUnnoticed() {
+        form(1);
+        var snapshots = cluster.snapshots(NODES);
+        write();
+        NODES.forEach(cluster::reboot);
+        var latest = cluster.snapshots(NODES);
+        cluster.putBack(NODES, snapshots);
+        NODES.forEach(cluster::start);
+        cluster.run(10 * MS);
+        NODES.forEach(cluster::kill);
+        cluster.putBack(NODES, latest);
+        NODES.forEach(cluster::start);
+        assertNoneIsTakenForOld();
+    }
+
+    private void assertUnrecordedSnapshotsAreOld(boolean restartsSince) {
+        form(1);
+        NODES.forEach(cluster::kill);
+        var earlier = cluster.snapshots(NODES);
+        NODES.forEach(cluster::start);
+        cluster.awaitSettled(3);
+        var snapshots = cluster.snapshots(NODES);
+        write();
+        if (restartsSince) restartAll();
+        NODES.forEach(cluster::kill);
+        cluster.putBack(NODES, snapshots);
+        for (String node : NODES) copyStarts(requireNonNull(earlier.get(node)), cluster.files(node));
+        NODES.forEach(cluster::start);
+        for (String node : NODES) assertEquals(List.of(0), cluster.node(node).oldLogs(), node);
     }
 
     private static void copyStarts(Map<String, byte[]> from, Map<String, byte[]> to) {
