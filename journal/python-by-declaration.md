@@ -49,3 +49,6 @@ These are rough figures, from three cores of a busy machine that also ran the th
 | `scope.receive`, as a mean | 4,565 to 6,164 | 2,963 to 4,310 |
 
 The noise hides the reader's wake-up, which should show on a quiet machine. A receive is quicker, since it no longer waits for its acknowledgement.
+
+Three more alternating runs, on 32 cores of their own, settled nothing either, since their host kept those cores waiting for up to 97 s in a run. A small `get` took 439, 1,677 and 10,298 µs in 0.2.0,
+and 2,549, 1,046 and 3,460 now. `python/bench/run` is still to be run on a quiet machine.
