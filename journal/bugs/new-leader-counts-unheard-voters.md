@@ -8,7 +8,7 @@
 
 **Cause.** For its first two election timeouts a leader takes every voter to be answering. So it dropped the restarted voter, which left two of four. The recovery could then no longer count that node's farewell.
 
-**Fix.** For that change, only voters count that have acknowledged something in this term.
+**Fix.** For that change, only voters count that have answered since the election. A leader that heard the zone just before it was cut off can still make the change, for two election timeouts.
 
 **Test.** `ZoneOutageTest.whileAZoneIsCutOffEachOtherNodeCanRestart`, with seed 2.
 

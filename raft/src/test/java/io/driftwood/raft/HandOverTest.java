@@ -88,6 +88,8 @@ class HandOverTest {
         assertFalse(behind.isLeading());
 
         behind.deliver(Replication::transferLeaderships);
+        // Unasked, it would begin to hand over only 150 ms after its election (R14).
+        assertTrue(cluster.runUntil(145, () -> !behind.member().isElected()) >= 0);
         assertTrue(cluster.runUntil(2000, () -> cluster.leader() == cluster.node(3)) >= 0);
         assertTrue(status(behind).appliedIndex() < status(cluster.node(3)).appliedIndex() - 100);
     }
