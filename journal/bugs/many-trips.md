@@ -35,4 +35,6 @@ A shorter election timeout would help all twelve, and was not tried: it would de
 which an independent check judged looser: a tail twice as large would pass it two times in three. About every second change of schedule will make the first test pass by luck, and so fail the build.
 Its bound of 750 ms on the longest wait failed for a while too, and was split off as `andNoneComesNearThePromisedSecond`. That passes on the schedule of `4024a79c`, with no fix, and is enforced again.
 
+On the schedule of 0.3.0 the first test passes too, with no fix, and is enforced again.
+
 **Cost.** None.

@@ -8,4 +8,5 @@
 
 **Fix.** None was tried in the product. The scene was once eased so that the seed passed. A second reader judged that looser, and it is [restored](../reviewing-the-checks.md).
 
-**Test.** `FailingSeedsTest.cyclesEndThoughTheBarriersQueueIsSmall` is expected to fail.
+**Test.** `BarrierQueueTest.evenIfEachWriteCutsMoreThanTheQueueHolds` is expected to fail. It needs no lucky seed: each write cuts 40 remote references. The same scene passes with production's queue.
+Seed 7005571 passes on the schedule of 0.3.0, with no fix, and `FailingSeedsTest` now enforces that.

@@ -45,7 +45,7 @@ final class ContentionScene implements AutoCloseable {
     final SeededRandom random;
     final Cluster cluster;
     final SimulatedNetwork net;
-    private final ShadowShards shadows = new ShadowShards(world, Tuning.PRODUCTION.collector());
+    private final ShadowShards shadows;
 
     final Program program;
     private int running;
@@ -56,9 +56,14 @@ final class ContentionScene implements AutoCloseable {
     }
 
     ContentionScene(int cellCount, long latencyNs, long seed) {
+        this(cellCount, latencyNs, seed, Tuning.PRODUCTION);
+    }
+
+    ContentionScene(int cellCount, long latencyNs, long seed, Tuning tuning) {
+        shadows = new ShadowShards(world, tuning.collector());
         random = new SeededRandom(seed);
         net = new SimulatedNetwork(world, random.split(), NetworkProfile.fair(latencyNs));
-        cluster = new Cluster(world, net, random.split(), Tuning.PRODUCTION, shadows, SHARDS);
+        cluster = new Cluster(world, net, random.split(), tuning, shadows, SHARDS);
         assertTrue(world.runUntil(() -> cluster.openShards().length == SHARDS, 10 * SECOND));
         Driftwood maker = connect(net.addHost("maker", Link.Role.PROGRAM).start(random.split()));
         await(maker.scope().async().transact(tx -> {

@@ -3,7 +3,6 @@ package io.driftwood.simulator;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.simulator.faults.FaultKind;
-import io.driftwood.testing.KnownBug;
 import io.driftwood.testing.Slow;
 import java.util.EnumSet;
 import java.util.Set;
@@ -13,7 +12,6 @@ import org.junit.jupiter.api.Test;
 @Slow
 class FailingSeedsTest {
     @Test
-    @KnownBug("small-queue-stops-cycles")
     void cyclesEndThoughTheBarriersQueueIsSmall() throws InterruptedException {
         assertPasses(7005571);
     }

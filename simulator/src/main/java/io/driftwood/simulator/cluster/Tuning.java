@@ -104,7 +104,16 @@ public record Tuning(
                 budgetBytes);
     }
 
+    public Tuning withBarrierQueue(int refs) {
+        var bounded = collectorWith(collector.sliceWork(), collector.absentNs(), collector.idleCycleNs(), refs);
+        return new Tuning(memoryLimitBytes, turnNs, diskNs, directory, bounded, replication, storage, budgetBytes);
+    }
+
     private CollectorSettings collectorWith(int sliceWork, long absentNs, long idleCycleNs) {
+        return collectorWith(sliceWork, absentNs, idleCycleNs, collector.maxRemoteSatb());
+    }
+
+    private CollectorSettings collectorWith(int sliceWork, long absentNs, long idleCycleNs, int maxRemoteSatb) {
         return new CollectorSettings(
                 sliceWork,
                 collector.resendNs(),
@@ -112,7 +121,7 @@ public record Tuning(
                 idleCycleNs,
                 collector.garbagePercent(),
                 collector.minGarbage(),
-                collector.maxRemoteSatb(),
+                maxRemoteSatb,
                 collector.filterSize(),
                 collector.directShards(),
                 collector.deepHops(),
