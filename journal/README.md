@@ -83,6 +83,7 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | [Failover](failover.md) | Keep the 300 ms timeout, remove the waits behind it, and pace repairs | The longest call under a pause went from 1,205 ms to 482 |
 | [Two domains](two-domains.md) | A leader applies an entry only once two hosts, racks or zones have synced it | Overlapping moves could give one host a shard's majority |
 | [Keeping apart](keeping-apart.md) | Go on with two replicas apart, rather than three with two together | A repair beside another replica lost over a thousand confirmed writes on each of three shards |
+| [A node that comes back](returning-node.md) | Judge readiness by time, replay the log once, let the JIT go first, and hand back in turn | It votes after 12 to 15 s, not 19 to 32; the hand-back is still slow at the peak |
 | [Anchors](anchors.md) | A machine's memory says how far each log had got | A node that was started on a snapshot could not tell it from a power cut |
 
 ## The cluster

@@ -645,7 +645,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [full-link-deposes-coordinator](full-link-deposes-coordinator.md) | a flood of reads from many programs over a narrow link could cost the directory an election | fixed |
 | [lost-zone-keeps-directory-voter](lost-zone-keeps-directory-voter.md) | the directory kept a dead voter for good | fixed |
 | [dead-voter-has-no-spare](dead-voter-has-no-spare.md) | the directory keeps a dead voter if its only spare would give one zone a majority | fixed |
-| [slow-replay](slow-replay.md) | a node that reads its log no faster than it grows never catches up, and may be handed a lead | **open** |
+| [slow-replay](slow-replay.md) | a node that reads its log no faster than it grows never catches up, and may be handed a lead | fixed |
 | [long-dead-node-counts-for-its-zone](long-dead-node-counts-for-its-zone.md) | the directory stays a voter short when a zone has lost its nodes one by one | fixed |
 | [view-hangs-up-on-hints](view-hangs-up-on-hints.md) | a view server that had been slow closed its reader's connection | fixed |
 | [view-disk-stays-small](view-disk-stays-small.md) | a view server that restarted on a nearly full disk had little room for good | fixed |
@@ -756,3 +756,10 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [view-server-keeps-withdrawn-token](view-server-keeps-withdrawn-token.md) | a view server that could not use its new credentials went on admitting a withdrawn token | fixed |
 | [views-of-another-cluster](views-of-another-cluster.md) | a command or a program took another cluster's view for its own | fixed |
 | [views-starve-backup](views-starve-backup.md) | views that followed each other kept a backup out | fixed |
+| [cold-hand-back](cold-hand-back.md) | near the peak rate, calls can fail as a restarted node takes its shard back | **not fixed, and has no test** |
+| [new-leader-counts-unheard-voters](new-leader-counts-unheard-voters.md) | a new leader made a change that it could not commit | fixed |
+| [restart-hands-back-unreplayed-shards](restart-hands-back-unreplayed-shards.md) | quiet shards went back to a node that had yet to read them | fixed |
+| [restart-rereads-log-for-each-shard](restart-rereads-log-for-each-shard.md) | a restart read the log once for each shard | fixed |
+| [restarted-node-stalls-its-shard](restarted-node-stalls-its-shard.md) | a restarted node was handed a shard that it could not serve | fixed |
+| [restore-of-many-shards-never-opens](restore-of-many-shards-never-opens.md) | a node with hundreds of members spent its turns on its own health | fixed |
+| [safe-to-stop-beside-hung-disk](safe-to-stop-beside-hung-disk.md) | `safe-to-stop` counted on a voter whose disk had hung | fixed |

@@ -1,6 +1,6 @@
 # cold-hand-back: near the peak rate, calls can fail as a restarted node takes its shard back
 
-**Status.** Open, and narrowed.
+**Status.** Not fixed, but narrowed.
 
 **Found by** the benchmark, at 200,000 replans a second on four nodes of two cores.
 
