@@ -95,7 +95,7 @@ def test_a_large_number_reaches_the_node_as_it_was_written() -> None:
 
 
 def test_nodes_that_are_removed_unchecked_come_back_with_their_data(cluster: Cluster) -> None:
-    """As after `helm rollback` or `helm template` with a lower `nodesPerZone`, and for long enough that repairs begin."""
+    """As after `helm rollback` or `helm template` with a lower `nodesPerZone`, until repairs have begun."""
     with under_load(cluster, calls_may_fail=True):
         zones = "freight-a freight-b freight-c"
         run(f"kubectl scale statefulset {zones} --replicas=1")

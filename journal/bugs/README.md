@@ -763,3 +763,4 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [restarted-node-stalls-its-shard](restarted-node-stalls-its-shard.md) | a restarted node was handed a shard that it could not serve | fixed |
 | [restore-of-many-shards-never-opens](restore-of-many-shards-never-opens.md) | a node with hundreds of members spent its turns on its own health | fixed |
 | [safe-to-stop-beside-hung-disk](safe-to-stop-beside-hung-disk.md) | `safe-to-stop` counted on a voter whose disk had hung | fixed |
+| [snapshot-before-start-is-recorded](snapshot-before-start-is-recorded.md) | a snapshot from a start's first moments can pass for current | **open** |
