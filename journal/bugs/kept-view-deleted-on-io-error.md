@@ -11,6 +11,8 @@
 **Fix.** `FileChecks` throws unless the system has said whether the file is there, and replaces `Files.exists` and its kin in every module but torture. The same mistake could hide the marker of a copied disk,
 the file `kept`, or a local node's process id. A kept view that can't be loaded now stays, is refused with the reason, and is tried afresh by each reader. A damaged view that is not kept still ends.
 
+A check of the fix found that a kept view with a bad manifest was passed over at a restart, so that `asOf` gave an earlier one. It now keeps its place, and is refused until it is mended and the server restarted.
+
 **What needed care.** A path through a plain file fails with a bare `FileSystemException`, and is absent all the same, so the parent is asked. Searches of directories that the user never named, for a
 mistyped data directory or a local cluster, pass over those of other users.
 

@@ -12,6 +12,8 @@
 its own memory, under a lock that the loops' stores share, so none falls between the copy and the change of mapping. A failure to write one is tried again, and is a notice in `status`. An error in reading the anchors now stops the start, where it
 used to pass for having none.
 
+The first version did not make the directory that `anchors` names again, which a check of the fix found.
+
 **What is left.** Nobody can renew an anchor that is deleted while its node is stopped, or within a quarter of a second of a crash. That is the same as a reboot ([whole-cluster-snapshot](whole-cluster-snapshot.md)).
 So the manual's unit now keeps them in a preserved `RuntimeDirectory`, and has a system user, either of which logind leaves alone. That unit was not run under systemd.
 

@@ -12,6 +12,8 @@
 seeds that give the id. If the seeds have no name, the cluster is asked. Only `--views NAME@…`, with no `--seeds` or `--dir` beside it, overrides the variables. `Schema.asOf` and every call of a map that takes a view compare the clusters' ids.
 `HeapViews.of` ties a server to a client's cluster, for the gateway.
 
+The first version refused a command that gave an id, while the server had no view and so knew none. The cluster is then asked for its name. With no seeds to ask, the server's own name is used, unchecked.
+
 **Test.** `ViewsTest.anotherClustersViewIsNotTakenForOnesOwn`, and `ViewServerTest` for the commands.
 
 **Cost.** A view from before a restore or a salvage is another cluster's too, so it is read through its own `heap()`.

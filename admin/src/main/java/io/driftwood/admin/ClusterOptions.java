@@ -1,6 +1,7 @@
 package io.driftwood.admin;
 
 import io.driftwood.client.Driftwood;
+import io.driftwood.client.HeapViews;
 import io.driftwood.client.Operator;
 import io.driftwood.client.Options;
 import io.driftwood.server.Certificates;
@@ -185,18 +186,32 @@ public class ClusterOptions {
         return options(new SeedList(cluster, server.addresses()), credentials());
     }
 
+    /** A server knows its cluster's id only once it has a view, so it is given the name wherever that can be had. */
     private String meantName(SeedList server) {
         if (givenSeeds() == null && given == null) {
             String variable = fromEnvironment(SeedList.CLUSTER_VARIABLE);
-            return variable == null
+            String meant = variable == null ? "" : from(SeedList.CLUSTER_VARIABLE, () -> SeedList.clusterIn(variable));
+            return meant.isEmpty() || (mayBeId(meant) && !server.cluster().isEmpty() && lacksViews(server))
                     ? server.cluster()
-                    : from(SeedList.CLUSTER_VARIABLE, () -> SeedList.clusterIn(variable));
+                    : meant;
         }
-        SeedList list = seeds();
-        if (!list.cluster().isEmpty()) return list.cluster();
+        String meant = seeds().cluster();
+        if (!meant.isEmpty() && !(mayBeId(meant) && lacksViews(server))) return meant;
         try (Operator operator = Operator.connect(options())) {
+            operator.status();
             return operator.cluster();
         }
+    }
+
+    private static boolean mayBeId(String cluster) {
+        return cluster.matches("\\d+");
+    }
+
+    private boolean lacksViews(SeedList server) {
+        return HeapViews.at(optionsFor(server, server.cluster()))
+                .statusForOperator()
+                .views()
+                .isEmpty();
     }
 
     private @Nullable SeedList viewServerIn(@Nullable String address) {

@@ -239,6 +239,19 @@ class ViewsTest {
     }
 
     @Test
+    void noEarlierViewStandsInForAKeptOneThatHasLostItsManifest() throws IOException {
+        views.takeForOperator();
+        Instant instant = views.takeForOperator();
+        views.keep(instant);
+        cluster.viewServer().stop();
+        Files.delete(ViewServer.directoryOf(cluster.viewServer().directory(), instant.toEpochMilli())
+                .resolve("manifest"));
+        cluster.viewServer().start();
+        assertFails(RefusedException.class, "manifest", () -> views.asOf(instant));
+        views.drop(instant);
+    }
+
+    @Test
     void anotherClustersViewIsNotTakenForOnesOwn() {
         try (Quays own = new Quays(heap);
                 EmbeddedCluster other = EmbeddedCluster.start();

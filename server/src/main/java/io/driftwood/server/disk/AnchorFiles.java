@@ -228,6 +228,8 @@ public final class AnchorFiles implements AnchorStore {
         }
 
         void write() throws IOException {
+            // A logout takes that too, if it is this user's.
+            if (file != null) Files.createDirectories(parent, OwnerOnly.DIRECTORY);
             Path path = directory().resolve(name);
             Files.deleteIfExists(path);
             FileChannel channel = FileChannel.open(path, Set.of(CREATE_NEW, READ, WRITE), OwnerOnly.FILE);

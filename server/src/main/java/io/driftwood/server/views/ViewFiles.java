@@ -10,6 +10,7 @@ import io.driftwood.server.disk.DurableFiles;
 import io.driftwood.server.disk.FileChecks;
 import io.driftwood.server.disk.FileTrees;
 import io.driftwood.server.disk.OwnerOnly;
+import io.driftwood.wire.ClusterMap;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -81,12 +82,14 @@ final class ViewFiles implements ViewStore, AutoCloseable {
             for (Path path : entries.toList()) {
                 String name = path.getFileName().toString();
                 if (!name.matches(VIEW + "[1-9]\\d{0,17}")) continue;
+                long instantMs = Long.parseLong(name.substring(VIEW.length()));
+                boolean isKept = FileChecks.exists(path.resolve(KEPT));
                 try {
-                    found.add(new Stored(
-                            Long.parseLong(name.substring(VIEW.length())),
-                            new BackupFiles(path).read().manifest(),
-                            FileChecks.exists(path.resolve(KEPT))));
+                    found.add(new Stored(instantMs, new BackupFiles(path).read().manifest(), isKept));
                 } catch (IllegalArgumentException e) {
+                    // It keeps its place, or whoever asked for its instant would be given an earlier view.
+                    if (isKept)
+                        found.add(new Stored(instantMs, new Manifest(cluster, ClusterMap.EMPTY, List.of()), true));
                     LOG.error("{} is not served, and stays until you delete it: {}", path, e.getMessage());
                 }
             }
@@ -213,6 +216,8 @@ final class ViewFiles implements ViewStore, AutoCloseable {
     @Override
     public CompletableFuture<OpenFiles> open(Stored view) {
         return on(loader, () -> {
+            if (view.manifest().shards().isEmpty())
+                throw new IllegalArgumentException("its manifest could not be read. Mend that, and restart the server");
             var backup = new BackupFiles(directoryOf(directory, view.instantMs()));
             List<OpenShardFile> opened = new ArrayList<>();
             Runnable close = () -> opened.forEach(OpenShardFile::close);

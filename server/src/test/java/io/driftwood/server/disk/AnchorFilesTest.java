@@ -94,6 +94,16 @@ class AnchorFilesTest {
     }
 
     @Test
+    void orWithTheDirectoryThatTheSettingNames() throws IOException {
+        anchors.put("own", new byte[] {7}, List.of());
+        synchronized (anchors) {
+            FileTrees.delete(memory);
+        }
+        anchors.release();
+        assertArrayEquals(new byte[] {7}, anchors.idle().get("own"));
+    }
+
+    @Test
     void toCheckAnAnchorDoesNotDropItsLock() throws IOException {
         anchors.put("own", new byte[] {7}, List.of());
         anchors.renew();
