@@ -43,8 +43,13 @@ record Respondents(Map<String, Standing> answers, Succession subject) {
     List<Standing> members() {
         return answers.values().stream()
                 .filter(each -> each.cluster() == subject.cluster()
-                        || (each.cluster() == 0 && each.succession().name().equals(subject.name())))
+                        || (each.cluster() == 0 && isOurs(each.succession().name())))
                 .toList();
+    }
+
+    /** A salvage that is run again may be given an empty node with the settings from before its first run. */
+    private boolean isOurs(String name) {
+        return name.equals(subject.name()) || subject.replaces(0, name);
     }
 
     ClusterMap latestMap() {

@@ -45,6 +45,10 @@ final class LossyCluster implements AutoCloseable {
         return programs.getLast();
     }
 
+    BackupClient backupClient() {
+        return new BackupClient(cluster.options().connectTimeout(Duration.ofMinutes(1)));
+    }
+
     /** The shard loses these writes. The others keep them. */
     void lose(int shard, Runnable writes) {
         awaitFullCycles();

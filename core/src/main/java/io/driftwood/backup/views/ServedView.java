@@ -28,6 +28,8 @@ final class ServedView {
     /** Until then a reader whose connection has broken may come back. */
     private long awaitedUntilNs;
 
+    private long resumableUntilNs;
+
     private final Loop loop;
     private final ViewStore store;
     private @Nullable BackupHeap heap;
@@ -46,6 +48,7 @@ final class ServedView {
         usedNs = loop.nanoTime();
         retryNs = usedNs;
         awaitedUntilNs = usedNs;
+        resumableUntilNs = usedNs;
     }
 
     long instantMs() {
@@ -58,6 +61,15 @@ final class ServedView {
 
     void awaitReaderUntil(long timeNs) {
         if (timeNs - awaitedUntilNs > 0) awaitedUntilNs = timeNs;
+    }
+
+    /** Whether somebody who read it before the server started may still come back. That keeps it from ending for its age alone. */
+    boolean mayBeResumed() {
+        return loop.nanoTime() - resumableUntilNs < 0;
+    }
+
+    void allowResumingUntil(long timeNs) {
+        resumableUntilNs = timeNs;
     }
 
     boolean isBeingRead() {

@@ -28,7 +28,7 @@ public final class ViewHost implements Actor {
     /** A reader speaks twice a second. One that has been silent for so long holds nothing, though it may come back. */
     private static final long MAX_SILENCE_NS = 60_000_000_000L;
 
-    /** For those who were reading when the server stopped. */
+    /** For those who were reading when the server stopped. After this, a later view may take the room of theirs. */
     private static final long COME_BACK_NS = 2_000_000_000;
 
     /** Files of credentials that are replaced one by one don't belong together for a moment. */
@@ -71,7 +71,11 @@ public final class ViewHost implements Actor {
         this.settings = settings;
         this.cluster = cluster;
         shelf = new ViewShelf(loop, store, settings);
-        for (ViewStore.Stored view : found) shelf.add(view).awaitReaderUntil(loop.nanoTime() + COME_BACK_NS);
+        for (ViewStore.Stored stored : found) {
+            ServedView view = shelf.add(stored);
+            view.awaitReaderUntil(loop.nanoTime() + COME_BACK_NS);
+            view.allowResumingUntil(loop.nanoTime() + MAX_SILENCE_NS);
+        }
         credentialsGoodNs = loop.nanoTime();
         schedule = new ViewSchedule(loop, store, settings, shelf, this::makeRoom);
         loop.schedule(found.isEmpty() ? 0 : COME_BACK_NS, this::tick);

@@ -86,7 +86,8 @@ final class ViewShelf {
             boolean isSpared = view.isKept || (isNextOverdue && view.instantMs() == views.lastKey());
             boolean isOld = !isSpared && ageMs > settings.keep().toMillis();
             if (view.isBeyondUse()) end(view, view.trouble());
-            else if (isOld && !view.isBeingRead()) end(view, "it was older than the server's --keep");
+            else if (isOld && !view.isBeingRead() && !view.mayBeResumed())
+                end(view, "it was older than the server's --keep");
             else if (isOld && ageMs > settings.hold().toMillis()) end(view, "it was older than the server's --hold");
             else if (view.readers == 0 && loop.nanoTime() - view.usedNs > UNLOAD_AFTER_NS) view.unload();
             var heap = view.heap();

@@ -205,6 +205,22 @@ class ViewHostTest implements ViewStore {
     }
 
     @Test
+    void andSoHasOneWhoseServerRestarts() {
+        Caller reader = program(Kind.TAKE, 0);
+        runUntil(1300);
+        callers.remove(reader);
+        host.close();
+        var restarted = new SteppedLoop(2);
+        var settings = new ViewSettings(
+                Duration.ZERO, Duration.ZERO, Duration.ofMinutes(20), Duration.ofHours(1), () -> 1000, 0);
+        host = new ViewHost(restarted, this, settings, "any", List.copyOf(disk));
+        restarted.run(50 * SECOND, () -> {});
+        assertEquals(List.of(1L), secondsOnDisk());
+        restarted.run(20 * SECOND, () -> {});
+        assertEquals(List.of(), secondsOnDisk());
+    }
+
+    @Test
     void theLatestViewStaysWhileNoLaterOneCanBeTaken() {
         host = hostWith(5, 1000);
         runUntil(400);

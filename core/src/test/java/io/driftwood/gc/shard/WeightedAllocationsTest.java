@@ -15,7 +15,7 @@ class WeightedAllocationsTest {
     void oneLargeObjectCountsAsManyInAShardThatIsFilling() {
         long count = allocations.count(1, BYTES + 1000 * MEAN_BYTES, OBJECTS + 1, BYTES * 3 / 2);
 
-        assertEquals(1000, count, 10);
+        assertEquals(1000.0, (double) count, 10.0);
     }
 
     @Test
