@@ -767,3 +767,6 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [reader-loses-view-in-restart-with-break](reader-loses-view-in-restart-with-break.md) | a reader had two seconds to come back after a view server's restart | fixed |
 | [salvage-rerun-ignores-added-node](salvage-rerun-ignores-added-node.md) | a salvage that was run again ignored an empty node with the old cluster's settings | fixed |
 | [view-server-follows-salvage](view-server-follows-salvage.md) | a view server that ran through a salvage gave the new cluster's views for the old one's | fixed |
+| [python-twin-element-loses-newer-data](python-twin-element-loses-newer-data.md) | one changed element accounted for every other with the same newer data | fixed |
+| [python-nested-undoes-clearing](python-nested-undoes-clearing.md) | a nested instance that Python had read undid a change to false or zero | fixed |
+| [java-read-record-undoes-newer-write](java-read-record-undoes-newer-write.md) | a record that an older Java program has read overwrites a component that it lacks | **open** |

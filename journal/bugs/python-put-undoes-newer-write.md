@@ -10,7 +10,7 @@
 
 **Fix.** A record names what it only carries, at every depth, and the one merge refuses to let that replace other data. An element that has been changed accounts for one that has gone if it carries the same.
 To refuse everywhere would have failed a program that reads and puts with no transaction, whenever another had changed a component that it does not have. So an instance also remembers its map and key, and there leaves those components alone, as in 0.2.0.
-A nested one has no such memory. As in Java, what it carries fills a component that has been emptied since.
+A nested one has no such memory. What it carried still [filled a component that had been emptied](python-nested-undoes-clearing.md).
 
 **Tests.** `test_one_that_is_put_back_keeps_what_others_have_written_since`, `test_what_it_carries_replaces_no_other_data` and `test_changed_elements_keep_their_own_unless_others_have_changed_them`.
 

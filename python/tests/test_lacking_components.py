@@ -97,6 +97,51 @@ def test_changed_elements_keep_their_own_unless_others_have_changed_them(scope: 
         scope.set(vessel, legs=legs)
 
 
+@pytest.mark.parametrize("other", [Leg("Kiel"), {"to": "Kiel"}], ids=["instance", "dict"])
+def test_a_changed_element_accounts_for_only_one_of_two_with_the_same_data(scope: Scope, other: Any) -> None:
+    older = make_dataclass("Vessel", [("legs", list[Leg])])
+    vessel = scope.create({"@type": "Vessel", "legs": [{"to": to, "hours": 3} for to in ("Hull", "Riga")]})
+    first, second = scope.get(vessel, older).legs
+    first.to = second.to = "Oslo"
+    with pytest.raises(driftwood.WrongTypeError, match="would lose"):
+        scope.set(vessel, legs=[first, other])
+    scope.set(vessel, legs=[first, second, other])
+    assert [leg["hours"] for leg in scope.get(vessel)["legs"]] == [3, 3, 0]
+
+
+def test_an_element_with_no_such_data_needs_none_to_account_for_it(scope: Scope) -> None:
+    older = make_dataclass("Vessel", [("legs", list[Leg])])
+    stored = [{"to": "Hull"}, {"to": "Riga", "hours": 1}, {"to": "Kiel", "hours": 2}]
+    vessel = scope.create({"@type": "Vessel", "legs": stored})
+    legs = scope.get(vessel, older).legs
+    for leg in legs:
+        leg.to = "Oslo"
+    scope.set(vessel, legs=legs[::-1])
+    assert [leg["hours"] for leg in scope.get(vessel)["legs"]] == [2, 1, 0]
+
+
+@pytest.mark.parametrize("cleared", [{"hours": 0}, {"from": ""}, {"from": None}], ids=str)
+def test_a_nested_one_does_not_undo_a_clearing(new_map: NewMap, scope: Scope, cleared: dict[str, Any]) -> None:
+    jobs = new_map("jobs", Job)
+    jobs.put(scope, "a", whole_job(scope))
+    job = jobs.get(scope, "a")
+    jobs.put(scope, "a", {"leg": cleared})
+    with pytest.raises(driftwood.WrongTypeError, match="newer data"):
+        jobs.put(scope, "a", job)
+    job = jobs.get(scope, "a")
+    job.leg.to = "Oslo"
+    jobs.put(scope, "a", job)
+    assert scope.get(jobs.handle(scope, "a"))["leg"] == {"from": "Hull", "to": "Oslo", "hours": 3} | cleared
+
+
+def test_nor_does_an_element(scope: Scope) -> None:
+    vessel = scope.create({"@type": "Vessel", "legs": [{"to": "Hull", "hours": 3}]})
+    legs = scope.get(vessel, make_dataclass("Vessel", [("legs", list[Leg])])).legs
+    scope.set(vessel, legs=[{"from": "", "to": "Hull", "hours": 0}])
+    with pytest.raises(driftwood.WrongTypeError, match="would lose"):
+        scope.set(vessel, legs=legs)
+
+
 def test_its_handles_outlast_their_scope_only_where_the_key_still_has_them(
     new_map: NewMap, heap: Heap, scope: Scope, name: str
 ) -> None:

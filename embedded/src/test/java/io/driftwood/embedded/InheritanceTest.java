@@ -17,6 +17,7 @@ import io.driftwood.client.typed.Retired;
 import io.driftwood.client.typed.Schema;
 import io.driftwood.client.typed.TypedScope;
 import io.driftwood.client.typed.TypedTransaction;
+import io.driftwood.testing.KnownBug;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.LinkedHashSet;
@@ -122,6 +123,18 @@ class InheritanceTest {
                     assertEquals(replaced, map.get(now, "k"));
                 }
             }
+        }
+    }
+
+    @Test
+    @KnownBug("java-read-record-undoes-newer-write")
+    void aRecordThatIsPutBackDoesNotUndoWhatANewerProgramHasWrittenSince() {
+        try (var map = HeapMap.create(newer, String.class, NewFare.class);
+                var oldMap = HeapMap.open(older, map.ref(), String.class, OldFare.class)) {
+            map.put(now, "k", ANN);
+            OldFare read = requireNonNull(oldMap.get(old, "k"));
+            map.put(now, "k", new NewFare("Ann", 700));
+            assertThrows(WrongTypeException.class, () -> oldMap.put(old, "k", read));
         }
     }
 

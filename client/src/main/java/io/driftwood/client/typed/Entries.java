@@ -132,19 +132,27 @@ record Entries(Structure keys, @Nullable Structure values, boolean isList) imple
         return false;
     }
 
-    /** Whether a new entry was read with all that this one has and its writer does not know of, as when it is this one with a change. */
-    private boolean isCarriedOn(List<?> stored, List<List<?>> next, Matching matching) {
-        return IntStream.range(0, next.size())
-                .anyMatch(entry -> matching.sourceOf(entry) == Matching.NEW
+    /**
+     * Pairs new entries that were read with stored ones that have just what they carry, as when one is the other with a change. Each accounts
+     * for one at most, and none is spent on an entry that has nothing to lose.
+     */
+    private Matching carriedOn(List<List<?>> old, List<List<?>> next, Matching matching) {
+        Matching carried = new Matching(old.size(), next.size());
+        carried.pairBySearch(
+                entry -> matching.sourceOf(entry) == Matching.NEW
                         && next.get(entry).get(width() - 1) instanceof Partial read
-                        && read.carriesAny()
-                        && !leavesOut(stored, next.get(entry)));
+                        && read.carriesAny(),
+                (was, entry) -> !matching.isTaken(was)
+                        && !leavesOut(old.get(was), next.get(entry))
+                        && next.stream().anyMatch(other -> leavesOut(old.get(was), other)));
+        return carried;
     }
 
     /** An entry that was given in part may be one that has gone, with a change, or another that it matches just as well. */
     private void refuseLeftOut(List<List<?>> old, List<List<?>> next, Matching matching) {
+        Matching carried = carriedOn(old, next, matching);
         int[] gone = IntStream.range(0, old.size())
-                .filter(at -> !matching.isTaken(at) && !isCarriedOn(old.get(at), next, matching))
+                .filter(at -> !matching.isTaken(at) && !carried.isTaken(at))
                 .toArray();
         for (int entry = 0; entry < next.size(); entry++) {
             List<?> given = next.get(entry);

@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -70,12 +71,21 @@ final class Partial {
         return !naming.carried().isEmpty();
     }
 
-    /** Whether a value of the same record has other data in a component that this only carries along. */
+    /** Whether an object of the same record has other data in a component that this only carries along. Its empty fields may be unwritten. */
+    boolean carriesOverObject(List<?> stored) {
+        return carriesOver(stored, member -> member.hasDataIn(stored));
+    }
+
+    /** The same for a nested record. That ends where its writers' components did, so an empty one within it may have been cleared. */
     boolean carriesOver(List<?> stored) {
+        return carriesOver(stored, member -> !member.isRetired() && member.position() < stored.size());
+    }
+
+    private boolean carriesOver(List<?> stored, Predicate<KnownRecord.Member> counts) {
         for (String name : naming.carried()) {
             KnownRecord.Member member = requireNonNull(record().member(name));
             Object given = parts.get(member.position());
-            if (member.hasDataIn(stored)
+            if (counts.test(member)
                     && !member.structure().matches(member.plainIn(stored), given, Structure.Sight.WHOLE)) return true;
         }
         return false;

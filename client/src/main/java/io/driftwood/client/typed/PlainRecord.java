@@ -137,7 +137,7 @@ public final class PlainRecord implements Classless {
 
     private Draft draft(@Nullable View old, List<?> before) {
         boolean keepsCarried = old != null && naming.isPutBack();
-        if (!keepsCarried && given().carriesOver(before)) throw Structure.wasReadWithLess(type.name());
+        if (!keepsCarried && given().carriesOverObject(before)) throw Structure.wasReadWithLess(type.name());
         int refs = old == null ? 0 : old.refCount();
         int longs = old == null ? 0 : old.longCount();
         int bytes = old == null ? 0 : old.bytesCount();
