@@ -159,7 +159,8 @@ class CommitChecksTest {
         rig.fromOtherShard(MessageType.DELIVER, delivery);
         rig.nowNs += 10_000_000;
         rig.settle();
-        assertEquals(MessageType.DELIVER_ACK, MessageType.read(Reader.of(rig.otherShard.frames.removeLast())));
+        // These objects are mutable, so the acknowledgement vouches for none of them (X15).
+        assertEquals(MessageType.FILLED, MessageType.read(Reader.of(rig.otherShard.frames.removeLast())));
     }
 
     private static Writer withPuts(Writer request, long... blanks) {
