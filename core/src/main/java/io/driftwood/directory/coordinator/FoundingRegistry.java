@@ -41,7 +41,7 @@ record FoundingRegistry(DirectoryState state, ProposalQueue proposals, MapEditor
 
     @Override
     public boolean isSpreading() {
-        return !liveness.isComplete() || editor.isEditing() || PlacementPlanner.isSpreading(map(), liveness);
+        return !liveness.isComplete() || editor.isAdmitting() || PlacementPlanner.isSpreading(map(), liveness);
     }
 
     @Override

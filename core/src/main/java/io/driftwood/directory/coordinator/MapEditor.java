@@ -54,6 +54,9 @@ final class MapEditor {
     private final Map<String, NodeEntry> byAddress = new HashMap<>();
     private boolean committing;
     private boolean planning;
+    /** Whether the change that is under way has applicants in it. */
+    private boolean admitting;
+
     private boolean idle;
     private boolean stopped;
     private long plannedAtNs;
@@ -123,6 +126,7 @@ final class MapEditor {
 
         List<Edit> batch = List.copyOf(edits);
         committing = isEditing();
+        admitting = !applicants.isEmpty();
         edits.clear();
         ClusterMap edited = admitApplicants(now);
         for (Edit edit : batch) edited = edit.change.apply(edited);
@@ -234,6 +238,11 @@ final class MapEditor {
 
     boolean isEditing() {
         return committing || !edits.isEmpty() || !applicants.isEmpty();
+    }
+
+    /** Whether some node has described itself, and the map does not show that yet. */
+    boolean isAdmitting() {
+        return (committing && admitting) || !applicants.isEmpty();
     }
 
     private ClusterMap admitApplicants(long now) {
