@@ -6,7 +6,7 @@
 
 It began a transaction for each of 2,048 entries at once. In a new map they all meet at one leaf of the index, which takes 255, so 2,000 entries ran out of time on an idle cluster.
 
-A window of 128 would keep one key for each value under that, but not twenty. So `IndexedPuts` makes one transaction after another, of up to 1,024 entries, and halves that after each lost attempt. The 2,000 now take 145 to 200 ms, on four busy cores.
+A window of 128 would keep one key for each value under that, but not twenty. So `PutsInTurn` makes one transaction after another, of up to 1,024 entries, and halves that after each lost attempt. The 2,000 now take 145 to 200 ms, on four busy cores.
 
 - The first version made four requests for each entry. After the root had split, all of the next 1,024 look-ups went the old way together. It now reads the leaves that get many keys first, as `load` does.
 - It also refused the good entries beside a bad one, which an existing test showed. A refusal now halves the transaction until it has found the entry.

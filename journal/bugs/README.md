@@ -771,3 +771,4 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [python-nested-undoes-clearing](python-nested-undoes-clearing.md) | a nested instance that Python had read undid a change to false or zero | fixed |
 | [java-read-record-undoes-newer-write](java-read-record-undoes-newer-write.md) | a record that an older Java program has read overwrites a component that it lacks | **open** |
 | [repeated-commands-keep-founding-shut](repeated-commands-keep-founding-shut.md) | a salvaged cluster did not open while an operator's commands kept coming | fixed |
+| [plain-putall-fights-itself](plain-putall-fights-itself.md) | one `putAll` of new keys was refused as an overload | fixed |

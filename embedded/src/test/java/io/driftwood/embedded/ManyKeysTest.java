@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.client.BadArgumentException;
 import io.driftwood.client.ClosedException;
@@ -284,6 +285,25 @@ class ManyKeysTest {
             assertEquals(
                     LongStream.range(0, 22).boxed().toList(),
                     indexed.find(scope, byStop, Range.all()).map(HeapEntry::key).toList());
+        }
+    }
+
+    /** Side by side they would all lose to the leaf's split, and again to that of each half. */
+    @Test
+    void manyKeysForOneLeafShareTheirRequests(Driftwood heap) {
+        Schema schema = Schema.declare(heap, Crate.class);
+        for (var map : List.of(
+                HeapMap.create(schema, Long.class, Crate.class),
+                HeapSortedMap.create(schema, Long.class, Crate.class))) {
+            try (map;
+                    TypedScope scope = schema.in(heap.scope(PATIENCE))) {
+                AtomicInteger requests = new AtomicInteger();
+                scope.raw().trace(_ -> requests.incrementAndGet());
+                Map<Long, Crate> crates = entries(0, 3000, Crate::new);
+                map.putAll(scope, crates);
+                assertTrue(requests.get() < crates.size(), requests::toString);
+                assertEquals(crates, contents(map));
+            }
         }
     }
 }

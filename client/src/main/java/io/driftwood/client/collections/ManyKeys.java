@@ -1,5 +1,6 @@
 package io.driftwood.client.collections;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.driftwood.client.Draft;
@@ -20,6 +21,7 @@ import java.util.function.BiFunction;
 import java.util.function.LongConsumer;
 import java.util.function.ToIntFunction;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -76,13 +78,33 @@ record ManyKeys<K, V>(Pace pace, OpenedMap<V> map, Name name) {
         name.joinIfTransaction(context);
         if (context instanceof TypedTransaction tx && !writes.isEmpty())
             return map.writer().inTransaction.make(pace, tx, writes).thenRun(() -> {});
-        if (!map.indexes().areNone()) return new IndexedPuts<>(pace, map, name, context, writes).putTheRest();
+        if (!map.indexes().areNone())
+            return new PutsInTurn<>(pace, map, name, context, writes, 0, writes.size()).putTheRest();
         return inRounds(writes, ManyKeys::bytesOf, (round, first) -> {
             if (first > 0 && Parts.isOutOfTime(context))
                 return failedFuture(Parts.afterSteps("putAll", Parts.outOfTime(first, writes.size())));
-            return pace.after(
-                    outcomeOf(round.stream().map(write -> put(context, write)).toList(), first > 0));
+            return pace.after(overfillsALeaf(context, round))
+                    .thenCompose(overfills -> pace.after(
+                            overfills
+                                    ? new PutsInTurn<>(pace, map, name, context, writes, first, first + round.size())
+                                            .putTheRest()
+                                    : outcomeOf(
+                                            round.stream()
+                                                    .map(write -> put(context, write))
+                                                    .toList(),
+                                            first > 0)));
         });
+    }
+
+    /** The keys are in order, so two that are a leaf's capacity apart show it. If the way can't be found, the puts will say why. */
+    private CompletableFuture<Boolean> overfillsALeaf(Context context, List<EntryWrite<V>> round) {
+        if (round.size() <= BTree.CAPACITY) return completedFuture(false);
+        return Parts.all(IntStream.iterate(0, i -> i < round.size(), i -> i + BTree.CAPACITY)
+                        .mapToObj(i -> Pace.DONE.thenCompose(now -> map.tree()
+                                .route(new Source(context), round.get(i).key()))))
+                .thenApply(routes ->
+                        routes.stream().map(BranchCache.Route::node).distinct().count() < routes.size())
+                .exceptionally(failure -> false);
     }
 
     long load(Stream<Keyed<V>> entries, LongConsumer progress, long maxRunBytes) {

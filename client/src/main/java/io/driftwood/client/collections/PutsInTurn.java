@@ -18,11 +18,11 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A scope's {@code putAll} in a map that has indexes. Any two of its entries may share a leaf in one of those, so side by side they would
+ * A scope's {@code putAll} of entries that share leaves, as any two may in an index. Side by side they would
  * conflict. It makes one transaction after another instead, each of as many entries as other writers let it. An entry that the map
  * refuses is found by halving, and does not keep its neighbours out.
  */
-final class IndexedPuts<V> {
+final class PutsInTurn<V> {
     private static final int MAX_ENTRIES = 1024;
     private static final int MAX_BYTES = 256 << 10;
 
@@ -43,14 +43,19 @@ final class IndexedPuts<V> {
     /**
      * @param context has one deadline for all the steps
      * @param writes are encoded, and their keys differ
+     * @param first those before it have been put
+     * @param end those from it on are left to the caller
      */
-    IndexedPuts(Pace pace, OpenedMap<V> map, Name name, Context context, List<EntryWrite<V>> writes) {
+    PutsInTurn(
+            Pace pace, OpenedMap<V> map, Name name, Context context, List<EntryWrite<V>> writes, int first, int end) {
         this.pace = pace;
         this.map = map;
         this.name = name;
         this.context = context;
         this.writes = writes;
-        end = writes.size();
+        this.end = end;
+        done = first;
+        hasSaved = first > 0;
     }
 
     CompletableFuture<Void> putTheRest() {
