@@ -6,6 +6,7 @@ import io.driftwood.simulator.SeedRunner;
 import io.driftwood.simulator.Simulation.Detail;
 import io.driftwood.simulator.Subject;
 import io.driftwood.simulator.faults.FaultKind;
+import io.driftwood.simulator.timing.CrowdedSimulation;
 import io.driftwood.simulator.timing.LatencySimulation;
 import io.driftwood.simulator.timing.Stalls;
 import io.driftwood.simulator.world.CostModel;
@@ -92,7 +93,7 @@ final class SimulateCommand implements Callable<Integer> {
     @Option(
             names = "--planners",
             paramLabel = "N",
-            description = "With --network: how many (default: 3 for every 10 nodes).")
+            description = "With --network or --crowded: how many (default: 3 for every 10 nodes).")
     private @Nullable Integer planners;
 
     @Option(
@@ -161,8 +162,14 @@ final class SimulateCommand implements Callable<Integer> {
     @Option(
             names = "--seconds",
             paramLabel = "S",
-            description = "With --restarts: how much virtual time to run for (default: ${DEFAULT-VALUE}).")
-    private int seconds = 400;
+            description = "How much virtual time to run for (default: 400 with --restarts, and 30 with --crowded).")
+    private @Nullable Integer seconds;
+
+    @Option(
+            names = "--crowded",
+            description =
+                    "With --scale: instead, shows the slowest replans on machines whose hosts take their time away.")
+    private boolean crowded;
 
     static final class Kinds implements Iterable<String> {
         @Override
@@ -179,6 +186,7 @@ final class SimulateCommand implements Callable<Integer> {
         Logs.intoTrace(detail != Detail.NONE && downSeconds == null);
         if (network == null && (stallMs != 0 || cycles != 0))
             throw new IllegalArgumentException("--stalls and --cycles need --network");
+        if (crowded) return crowdMachines();
         if (downSeconds != null) return restartNodes(downSeconds);
         if (network != null) return timeReplans(network);
         if (scale != null) return ScaleSimulation.run(scale, seed == null ? from : seed, System.out) ? 0 : 1;
@@ -191,7 +199,22 @@ final class SimulateCommand implements Callable<Integer> {
     private int restartNodes(int down) {
         if (scale == null || network != null)
             throw new IllegalArgumentException("--restarts needs --scale, and does not go with --network");
-        return ChurnScene.run(scale, down, seconds, seed == null ? from : seed, trace, System.out) ? 0 : 1;
+        return ChurnScene.run(
+                        scale, down, seconds == null ? 400 : seconds, seed == null ? from : seed, trace, System.out)
+                ? 0
+                : 1;
+    }
+
+    private int crowdMachines() {
+        if (scale == null || network != null || downSeconds != null)
+            throw new IllegalArgumentException("--crowded needs --scale, and does not go with --network or --restarts");
+        CrowdedSimulation.run(
+                scale, plannersFor(scale), seconds == null ? 30 : seconds, seed == null ? from : seed, System.out);
+        return 0;
+    }
+
+    private int plannersFor(int nodes) {
+        return planners != null ? planners : Math.ceilDiv(3 * nodes, 10);
     }
 
     private int timeReplans(String kind) {
@@ -208,10 +231,9 @@ final class SimulateCommand implements Callable<Integer> {
         costs = costs.with(new CostModel.Delays(
                         roundTripNs, zoneRoundTripNs, costs.delays().tunnelNs()))
                 .with(insecure ? CostModel.Overheads.MEASURED.withoutTls() : CostModel.Overheads.MEASURED);
-        int plannerCount = planners != null ? planners : Math.ceilDiv(3 * scale, 10);
         var stalls = new Stalls((long) (stallGapMs * 1e6), (long) (stallMs * 1e6));
         var load = new LatencySimulation.Load(
-                scale, plannerCount, plannerLoops, ordersPerNode, ratesPerNode, measuredMs, cycles, stalls);
+                scale, plannersFor(scale), plannerLoops, ordersPerNode, ratesPerNode, measuredMs, cycles, stalls);
         LatencySimulation.run(load, costs, seed == null ? from : seed, System.out);
         return 0;
     }

@@ -63,6 +63,11 @@ public record Tuning(
         return new Tuning(memoryLimitBytes, turnNs, diskNs, directory, collector, smaller, storage, budgetBytes);
     }
 
+    public Tuning withElection(long ns) {
+        var patient = replication.withElectionNs(ns);
+        return new Tuning(memoryLimitBytes, turnNs, diskNs, directory, collector, patient, storage, budgetBytes);
+    }
+
     /** So that a small heap's log is trimmed, and a new member must be sent a copy. */
     public Tuning withCheckpointsAfter(int logBytes) {
         var sooner = replication.withSizes(

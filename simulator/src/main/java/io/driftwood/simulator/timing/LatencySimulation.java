@@ -78,8 +78,8 @@ public final class LatencySimulation {
         Tuning tuning = Tuning.PRODUCTION.withEntryCache(ENTRY_CACHE_BYTES);
         UnaryOperator<Options> loops = options -> options.loops(load.plannerLoops);
         try (var timed = new TimedCluster(load.nodes, load.planners, load.ordersPerNode, costs, seed, loops, tuning)) {
-            var orders =
-                    new SkewedOrders(timed.cluster.openShards().length, load.ordersPerNode, new SeededRandom(seed));
+            int shards = timed.cluster.openShards().length;
+            var orders = new SkewedOrders(shards, shards, load.ordersPerNode, new SeededRandom(seed));
             for (TimedPlanner planner : timed.planners) planner.pickFrom(orders);
             new LatencySimulation(timed, out).run(load, new SeededRandom(seed));
         }

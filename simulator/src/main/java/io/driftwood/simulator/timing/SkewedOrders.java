@@ -21,7 +21,8 @@ final class SkewedOrders {
     private final SeededRandom random;
     private int nextQuiet;
 
-    SkewedOrders(int nodes, int ordersPerNode, SeededRandom random) {
+    /** @param imaginedNodes the size of the cluster whose busiest order has the same share of the replans */
+    SkewedOrders(int nodes, int imaginedNodes, int ordersPerNode, SeededRandom random) {
         this.random = random;
         orders = new int[nodes * ordersPerNode];
         for (int i = 0; i < orders.length; i++) {
@@ -30,7 +31,7 @@ final class SkewedOrders {
             orders[other] = i;
         }
         busy = orders.length / BUSY_FRACTION;
-        highest = weightBelow(nodes * IMAGINED_PER_NODE + 0.5);
+        highest = weightBelow(imaginedNodes * IMAGINED_PER_NODE + 0.5);
     }
 
     /** The integral of the law, but for a factor. Rounding it to ranks gives the first 7% more than its due, and the second 2%. */

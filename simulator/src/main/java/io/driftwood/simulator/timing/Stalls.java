@@ -15,12 +15,16 @@ public record Stalls(long gapNs, long lengthNs) {
 
     /** From now on. */
     void afflict(SimulatedProcess process, World world, RandomGenerator random) {
-        if (lengthNs == 0) return;
+        if (lengthNs > 0) once(process, world, random, () -> afflict(process, world, random));
+    }
+
+    /** One gap and one stall, from now. */
+    void once(SimulatedProcess process, World world, RandomGenerator random, Runnable then) {
         world.after((long) (random.nextExponential() * gapNs), () -> {
             process.pause();
             world.after((long) (random.nextExponential() * lengthNs), () -> {
                 process.resume();
-                afflict(process, world, random);
+                then.run();
             });
         });
     }
