@@ -23,6 +23,7 @@ public final class BenchCommand implements Callable<Integer> {
     private static final int MAX_SECONDS = 900;
     private static final int PROBE_WARM_UP_S = 1;
     private static final int CONFIRMATIONS = 6;
+    private static final int CYCLES_SHOWN = 20;
 
     /** After each full run that fails, the rate falls by this much more than it did before. */
     private static final double BACK_OFF = 0.04;
@@ -184,7 +185,7 @@ public final class BenchCommand implements Callable<Integer> {
             });
         });
         out.printf("Step %d: %s%n", number, trial.line());
-        out.println(new TailFigures(trial.planners()).table());
+        printDetails(trial);
         TrialFigures figures = new TrialFigures(trial, job.nodes());
         String name = "-step-" + number;
         figures.write(
@@ -271,9 +272,20 @@ public final class BenchCommand implements Callable<Integer> {
         });
         trials.add(trial);
         out.println(trial.line());
-        out.println(new TailFigures(trial.planners()).table());
+        printDetails(trial);
         return trial.strains(limitMs).isEmpty()
                 && !(mayGiveUp && isSwamped(trial.timeline().getLast()));
+    }
+
+    private void printDetails(Trial trial) {
+        out.println(new TailFigures(trial.planners()).table());
+        out.println(new FailureFigures(trial.planners()).table());
+        List<Double> cyclesS = trial.cluster().cyclesS();
+        out.printf(
+                "The median node used %.2f cores, and the busiest %.2f. Seconds of the last cycles: %s.%n",
+                trial.cluster().nodeCoresAt(0.5),
+                trial.cluster().nodeCoresAt(1),
+                cyclesS.subList(Math.max(0, cyclesS.size() - CYCLES_SHOWN), cyclesS.size()));
     }
 
     private boolean isSwamped(SecondStats stats) {

@@ -6,6 +6,7 @@ import io.driftwood.wire.ClusterStatus.Node;
 import io.driftwood.wire.DiskWrites;
 import io.driftwood.wire.ProcessStats;
 import io.driftwood.wire.ShardStats;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,9 +24,9 @@ final class ClusterUsage {
     private final Map<List<Integer>, Long> marksSeen = new HashMap<>();
 
     private final Map<Integer, Long> marksReceived = new HashMap<>();
+    private final List<Double> cyclesS = new ArrayList<>();
     private ClusterStatus last;
     private ClusterStatus fullest;
-    private long longestCycleMs;
     private long longestSliceNs;
     private long longestSliceCpuNs;
     private long longestJvmPauseNs;
@@ -90,7 +91,7 @@ final class ClusterUsage {
             longestTurnNs = Math.max(longestTurnNs, node.process().recentTurnNs());
         }
         if (status.fullCycles() + status.partialCycles() > last.fullCycles() + last.partialCycles()) {
-            longestCycleMs = Math.max(longestCycleMs, status.cycle().lastCycleMs());
+            cyclesS.add(status.cycle().lastCycleMs() / 1e3);
         }
         members(status).forEach(member -> longestSliceNs = Math.max(longestSliceNs, member.recentSliceNs()));
         members(status).forEach(member -> longestSliceCpuNs = Math.max(longestSliceCpuNs, member.recentSliceCpuNs()));
@@ -130,7 +131,12 @@ final class ClusterUsage {
     }
 
     double longestCycleS() {
-        return longestCycleMs / 1e3;
+        return cyclesS.stream().max(Double::compare).orElse(0.0);
+    }
+
+    /** The length of each that was seen to end, in order. Of several that end between two samples, only the last is seen. */
+    List<Double> cyclesS() {
+        return cyclesS;
     }
 
     long storedMax() {
@@ -139,6 +145,12 @@ final class ClusterUsage {
 
     double coresBusy() {
         return perSecond(node -> node.cpuNs).sum() / 1e9;
+    }
+
+    /** By the node at this place in the order, from 0 for the least busy to 1 for the most. */
+    double nodeCoresAt(double quantile) {
+        double[] sorted = perSecond(node -> node.cpuNs).sorted().toArray();
+        return sorted.length == 0 ? 0 : sorted[(int) (quantile * (sorted.length - 1))] / 1e9;
     }
 
     double packetsPerS() {

@@ -4,24 +4,21 @@ import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.driftwood.admin.CommandException;
+import io.driftwood.bench.load.MachineTime;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Stream;
 
 /** Watches this machine's own hiccups, so that a slow second can be told from a slow Driftwood. It excuses nothing. */
 final class HostStallMonitor implements AutoCloseable {
     private static final long SYNC_EVERY_MS = 20;
-    private static final Path KERNEL_TIMES = Path.of("/proc/stat");
-    private static final int STEAL_COLUMN = 8;
-    private static final int MS_PER_TICK = 10;
 
     private final AtomicLong longestSyncNs = new AtomicLong();
     private final Thread thread;
-    private long stolenMs = readStolenMs();
+    private long stolenMs = MachineTime.read().stolenMs();
 
     /**
      * @param syncMs the longest that a small write of the bench's own took to reach the disk
@@ -56,17 +53,8 @@ final class HostStallMonitor implements AutoCloseable {
     /** Since the last call. */
     Stalls take() {
         long before = stolenMs;
-        stolenMs = readStolenMs();
-        return new Stalls(TrialFigures.round(longestSyncNs.getAndSet(0) / 1e6), stolenMs - before);
-    }
-
-    /** Only Linux says. */
-    private static long readStolenMs() {
-        try (Stream<String> lines = Files.lines(KERNEL_TIMES)) {
-            return MS_PER_TICK * Long.parseLong(lines.findFirst().orElseThrow().split(" +", -1)[STEAL_COLUMN]);
-        } catch (IOException e) {
-            return 0;
-        }
+        stolenMs = MachineTime.read().stolenMs();
+        return new Stalls(Math.round(longestSyncNs.getAndSet(0) / 1e3) / 1e3, stolenMs - before);
     }
 
     @Override

@@ -25,7 +25,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +40,9 @@ final class Job implements LoadDriver.Observer {
     /** Longer than any node's figures take to reach the status. */
     private static final Duration STATUS_LAG = Duration.ofSeconds(2);
 
+    /** A cycle that begins before the planners have left can't free what they hold, and the next must wait for it. */
+    private static final Duration LEAVING_PATIENCE = Duration.ofSeconds(15);
+
     private final JobOptions options;
     private final PrintWriter out;
     private final List<String> seeds;
@@ -52,6 +54,7 @@ final class Job implements LoadDriver.Observer {
     private final LoadDriver driver;
     private final OrderBook book;
     private long live;
+    private boolean needsAllPlanners = true;
     private boolean dismissed;
 
     /** What to do with a job once it is loaded. */
@@ -177,7 +180,7 @@ final class Job implements LoadDriver.Observer {
         long orders = workload().orders();
         out.printf("Loading %,d orders with %d planners, from seed %d.%n", orders, options.allPlanners(), options.seed);
         long beganNs = System.nanoTime();
-        driver.load(progress());
+        driver.load(book, new PassProgress(out, "loaded"));
         live = orders * FreightWorkload.OBJECTS_PER_ORDER
                 + Audit.countTheRest(book)
                 + options.chainShape.objects(options.chain);
@@ -267,12 +270,12 @@ final class Job implements LoadDriver.Observer {
         List<ClusterUsage> ended = new ArrayList<>();
         var calm = new CalmSeconds();
         if (warmUpS == 0) monitor.begin();
-        LoadDriver.Totals totals = driver.work(options.blocking ? task.blocking() : task, (second, tally) -> {
+        LoadDriver.Totals totals = driver.work(options.blocking ? task.blocking() : task, (second, reports) -> {
             if (second == warmUpS) monitor.begin();
             HostStallMonitor.Stalls stalls = control.take();
-            timeline.add(
-                    SecondStats.of(second, second <= warmUpS, tally, live, monitor.cycles(), monitor.latest(), stalls));
-            if (second > warmUpS) calm.add(tally, stalls.syncMs());
+            timeline.add(SecondStats.of(
+                    second, second <= warmUpS, reports, live, monitor.cycles(), monitor.latest(), stalls));
+            if (second > warmUpS) calm.add(reports.tally(), stalls.syncMs());
             waiting();
             if (goOn.test(timeline.getLast()) || second <= warmUpS) return true;
             ended.add(monitor.end());
@@ -284,28 +287,53 @@ final class Job implements LoadDriver.Observer {
     /** Audits the book, sends the planners away, and waits for the heap to hold just what is reachable. */
     AuditResult finish() throws InterruptedException {
         out.println("Auditing every order with fresh clients.");
-        AuditFindings findings = driver.audit(leaders(), progress());
+        PassProgress progress = new PassProgress(out, "audited");
+        AuditFindings findings = driver.audit(book, leaders(), soFar -> {
+            needsAllPlanners = false;
+            progress.accept(soFar);
+        });
+        out.printf("The audit found %,d whole plans, and %,d things wrong.%n", findings.plans(), findings.wrong());
         if (findings.wrong() > 0) trouble(findings.firstWrong());
+        long beganNs = System.nanoTime();
         driver.close();
         dismissed = true;
-        planners.awaitExit();
         removeRoot(chainRoot());
         long reachable = findings.objects() + Audit.countTheRest(book);
+        seePlannersOff(beganNs);
         out.printf("Waiting for the heap to drain to the %,d objects that are reachable.%n", reachable);
         long stored = collectUntil(count -> count <= reachable);
+        out.printf("It stores %,d, %.1f s after the audit.%n", stored, (System.nanoTime() - beganNs) / 1e9);
+        planners.awaitExit();
         return new AuditResult(driver.wrong(), findings, reachable, stored);
+    }
+
+    private void seePlannersOff(long dismissedNs) throws InterruptedException {
+        while (hasPlanners(monitor.latest()) && System.nanoTime() - dismissedNs < LEAVING_PATIENCE.toNanos())
+            Thread.sleep(POLL);
+        for (ClusterStatus.Program program : monitor.latest().programs()) {
+            if (isPlanner(program))
+                trouble(
+                        "%s has yet to leave, and has been silent for %d s. The drain waits for that, for its lease's end, or for `driftwood evict %d`"
+                                .formatted(program.name(), program.silentMs() / 1000, program.id()));
+        }
     }
 
     /** Returns how many objects are stored once that is few enough, or once all garbage should long have gone. */
     private long collectUntil(LongPredicate fewEnough) throws InterruptedException {
         long firstCycle = monitor.latest().fullCycles();
+        long shownCycle = firstCycle;
         long deadlineNs = System.nanoTime() + DRAIN_PATIENCE.toNanos();
         while (System.nanoTime() - deadlineNs < 0) {
             ClusterStatus status = monitor.latest();
             if (status.ready() && fewEnough.test(status.objects())) return status.objects();
             // A planner on another machine may have been slow to leave, so the cycles count from when it has.
-            if (status.programs().stream().anyMatch(program -> program.name().startsWith("planner-")) && dismissed)
-                firstCycle = status.fullCycles();
+            if (hasPlanners(status) && dismissed) firstCycle = status.fullCycles();
+            if (dismissed && status.fullCycles() != shownCycle) {
+                shownCycle = status.fullCycles();
+                out.printf(
+                        "  %,d stored after cycle %d%s%n",
+                        status.objects(), shownCycle, hasPlanners(status) ? ", and some planner has yet to leave" : "");
+            }
             if (status.fullCycles() - firstCycle >= DRAIN_CYCLES) break;
             checkNodes.run();
             Retry.run(heap.operator()::collect);
@@ -324,20 +352,12 @@ final class Job implements LoadDriver.Observer {
         return leaders;
     }
 
-    /** Prints how far a pass over the orders has got, if it takes long. */
-    private LongConsumer progress() {
-        return new LongConsumer() {
-            private long done;
-            private long printedNs = System.nanoTime();
+    private static boolean hasPlanners(ClusterStatus status) {
+        return status.programs().stream().anyMatch(Job::isPlanner);
+    }
 
-            @Override
-            public void accept(long orders) {
-                done += orders;
-                if (System.nanoTime() - printedNs < 5_000_000_000L) return;
-                printedNs = System.nanoTime();
-                out.printf("  %d%%%n", 100 * done / workload().orders());
-            }
-        };
+    private static boolean isPlanner(ClusterStatus.Program program) {
+        return program.name().matches("(planner|auditor)-.*");
     }
 
     private String chainRoot() {
@@ -361,7 +381,7 @@ final class Job implements LoadDriver.Observer {
     @Override
     public void waiting() {
         checkNodes.run();
-        planners.checkAlive();
+        if (needsAllPlanners) planners.checkAlive();
     }
 
     @Override

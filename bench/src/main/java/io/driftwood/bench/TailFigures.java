@@ -2,8 +2,8 @@ package io.driftwood.bench;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.driftwood.bench.load.Effort;
 import io.driftwood.bench.load.LoadDriver;
+import io.driftwood.bench.load.PlannerAccount;
 import io.driftwood.bench.load.TimeSpent;
 import io.driftwood.bench.load.TimeSpent.Stage;
 import java.util.Comparator;
@@ -29,8 +29,8 @@ record TailFigures(LoadDriver.Totals totals) {
                 .sorted(Map.Entry.<Integer, Long>comparingByValue().reversed())
                 .limit(NODES_NAMED)
                 .forEach(node -> nodes.put(node.getKey().toString(), share(node.getValue(), slowest.replans())));
-        totals.efforts().stream()
-                .map(planner -> planner.get(Effort.Counter.MISSED))
+        totals.accounts().stream()
+                .map(PlannerAccount::failed)
                 .filter(missed -> missed > 0)
                 .sorted(Comparator.reverseOrder())
                 .forEach(json.putArray("missed_by_planner")::add);

@@ -20,6 +20,7 @@ record TrialFigures(Trial trial, int nodes) {
         ObjectNode json = MAPPER.createObjectNode();
         replans(json);
         cluster(json);
+        json.set("failures", new FailureFigures(trial.planners()).json());
         json.set("tail", new TailFigures(trial.planners()).json());
         return json.put("live", trial.live()).put("nodes", nodes).set("machine", MAPPER.valueToTree(trial.machine()));
     }
@@ -60,6 +61,7 @@ record TrialFigures(Trial trial, int nodes) {
                 .put("cycles", usage.cycles())
                 .put("partial_cycles", usage.partialCycles())
                 .put("cycle_s_max", usage.longestCycleS())
+                .<ObjectNode>set("cycles_s", MAPPER.valueToTree(usage.cyclesS()))
                 .put(
                         "collector_pause_ms_max",
                         usage.longestJvmPauseMs()
@@ -75,6 +77,8 @@ record TrialFigures(Trial trial, int nodes) {
                         "collector_cores_per_node",
                         ratio(usage.collectorCpuS(), trial.planners().seconds() * nodes))
                 .put("server_cores_busy", round(usage.coresBusy()))
+                .put("node_cores_median", round(usage.nodeCoresAt(0.5)))
+                .put("node_cores_max", round(usage.nodeCoresAt(1)))
                 .put("client_cores_busy", round(trial.planners().cores()))
                 .put("bytes_per_object_copy", round(usage.bytesPerObjectCopy()))
                 .put("node_resident_mb_max", usage.nodeResidentBytesMax() / 1_000_000)

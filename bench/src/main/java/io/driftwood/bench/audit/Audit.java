@@ -5,59 +5,89 @@ import io.driftwood.client.Ref;
 import io.driftwood.client.Scope;
 import io.driftwood.client.View;
 import io.driftwood.client.typed.Snapshot;
-import io.driftwood.client.typed.TypedScope;
 import io.driftwood.freight.AckedWrites;
 import io.driftwood.freight.FreightPlan;
 import io.driftwood.freight.Leg;
 import io.driftwood.freight.OrderBook;
 import io.driftwood.freight.Parallel;
+import io.driftwood.freight.PlanInspection;
 import io.driftwood.freight.Retry;
 import io.driftwood.freight.Share;
-import io.driftwood.freight.WrongAnswerException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
-import java.util.function.LongConsumer;
 
 /** Reads a whole book back, in a fixed amount of memory. No replan may be running. Use a fresh client. */
 public final class Audit {
     private static final int READS_AT_ONCE = 1024;
     private static final int ROOTS_AT_ONCE = 1000;
 
-    private Audit() {}
+    /** Each is on one shard, so together they wait for many shards, and a slow one holds up only its own. */
+    private static final int PAGES_AT_ONCE = 24;
+
+    private static final int ORDERS_AT_ONCE_IN_A_PAGE = 512;
+
+    private final OrderBook book;
+    private final IntUnaryOperator nodeOfShard;
+    private final Semaphore room = new Semaphore(PAGES_AT_ONCE, true);
+
+    /** @param nodeOfShard says where a shard's objects are, for telling which links cross nodes */
+    public Audit(OrderBook book, IntUnaryOperator nodeOfShard) {
+        this.book = book;
+        this.nodeOfShard = nodeOfShard;
+    }
 
     /** Checks every order and plan, and that together they show exactly the replans that were acknowledged. */
     public static AuditFindings run(OrderBook book, AckedWrites acknowledged) {
-        AuditFindings findings = inspect(book, Share.ALL, shard -> shard, _ -> {});
+        AuditFindings findings = new Audit(book, shard -> shard).inspect(Share.ALL, _ -> {});
         findings.balance(acknowledged);
         return findings;
     }
 
+    /** How many pages the book's index has. */
+    public static long pages(OrderBook book) {
+        return Math.ceilDiv(book.workload().orders(), book.orders().pageSize());
+    }
+
     /**
-     * Checks a share of the orders. Merge all the shares' findings, and then balance them.
+     * Checks the orders on a share of the pages. Several may be checked at once. Merge all the shares' findings, and then balance them.
      *
-     * @param nodeOfShard says where a shard's objects are, for telling which links cross nodes
-     * @param checked is told, from any thread, of each number of orders that are done
+     * @param firstWrong is told at once, from any thread
      */
-    public static AuditFindings inspect(
-            OrderBook book, Share share, IntUnaryOperator nodeOfShard, LongConsumer checked) {
+    public AuditFindings inspect(Share share, Consumer<String> firstWrong) {
         AuditFindings findings = new AuditFindings();
-        long orders = book.workload().orders();
-        Parallel.forEach(share.count(orders), READS_AT_ONCE, nth -> {
-            long number = share.piece(nth, orders);
-            try (TypedScope scope = book.scope()) {
-                note(Retry.get(() -> book.readOriginals(scope, number)), nodeOfShard, findings);
-            } catch (WrongAnswerException e) {
-                findings.wrong(String.valueOf(e.getMessage()));
+        AtomicBoolean told = new AtomicBoolean();
+        Consumer<String> wrong = what -> {
+            findings.wrong(what);
+            if (!told.getAndSet(true)) firstWrong.accept(what);
+        };
+        long pages = pages(book);
+        Parallel.forEach(share.count(pages), PAGES_AT_ONCE, nth -> {
+            room.acquireUninterruptibly();
+            try {
+                inspectPage(share.piece(nth, pages), findings, wrong);
+            } finally {
+                room.release();
             }
-            checked.accept(1);
         });
         return findings;
+    }
+
+    private void inspectPage(long page, AuditFindings findings, Consumer<String> wrong) {
+        int pageSize = book.orders().pageSize();
+        long end = Math.min(book.workload().orders(), (page + 1) * pageSize);
+        for (long from = page * pageSize; from < end; from += ORDERS_AT_ONCE_IN_A_PAGE) {
+            long to = Math.min(end, from + ORDERS_AT_ONCE_IN_A_PAGE);
+            PlanInspection.run(book, from, to, plan -> note(plan, nodeOfShard, findings), wrong);
+        }
     }
 
     private static void note(FreightPlan plan, IntUnaryOperator node, AuditFindings findings) {

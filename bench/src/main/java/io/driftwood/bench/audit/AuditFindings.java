@@ -53,7 +53,7 @@ public final class AuditFindings {
         counts.addAndGet(count.code, amount);
     }
 
-    void wrong(String what) {
+    public void wrong(String what) {
         add(Count.WRONG, 1);
         noteFirst(what);
     }

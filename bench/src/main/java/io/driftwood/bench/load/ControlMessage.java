@@ -10,7 +10,7 @@ sealed interface ControlMessage {
     /** A reading of a worker's clock, for the worker that hands replans to it: see {@link PartnerClock}. */
     record Tick(long clockNs) implements ControlMessage {}
 
-    /** From the driver to each worker. A worker obeys one at a time, and answers each with {@link Done}. */
+    /** From the driver to each worker. A worker obeys one at a time, and answers each but a {@link Piece} with {@link Done}. */
     sealed interface Command extends ControlMessage {}
 
     /** The workers form a ring, in which each hands replans to the next. */
@@ -23,7 +23,8 @@ sealed interface ControlMessage {
             boolean previousSharesClock)
             implements Command {}
 
-    record Load() implements Command {}
+    /** A share of the index's pages. The worker does it beside any others, and answers with {@link PieceDone}. */
+    record Piece(boolean isAudit, int index, int of) implements Command {}
 
     record FindPages() implements Command {}
 
@@ -66,26 +67,29 @@ sealed interface ControlMessage {
     record GetTimeSpent(double fromMs) implements Command {}
 
     /** Its answer is the worker's acknowledged writes. */
-    record GetAckedWrites() implements Command {}
-
-    /** Its answer is the findings of an audit of the worker's share. */
-    record RunAudit(byte[] nodeOfShard) implements Command {}
+    record BeginAudit(byte[] nodeOfShard) implements Command {}
 
     record Leave() implements Command {}
 
     /** From a worker to the driver. */
     sealed interface Report extends ControlMessage {}
 
-    /** @param clock the same for workers that read the same monotonic clock */
-    record Hello(Ref commands, Ref reports, Ref handOffs, String clock) implements Report {}
+    /**
+     * @param answers for what it says of pieces
+     * @param clock the same for workers that read the same monotonic clock
+     */
+    record Hello(Ref commands, Ref reports, Ref answers, Ref handOffs, String clock, String name) implements Report {}
 
-    record Done(byte[] answer) implements Report {}
+    record Done(int worker, byte[] answer) implements Report {}
 
-    /** So many more orders have been loaded or audited. */
-    record Progress(long orders) implements Report {}
+    /** @param answer for an audit, its findings */
+    record PieceDone(int worker, int piece, byte[] answer) implements Report {}
 
-    /** Tallies of the replans that ended in one second of a run, by whether they began during its warm-up. */
-    record Second(int number, byte[] warmUp, byte[] measured) implements Report {}
+    /** The first thing that the audit of a piece has found wrong. */
+    record Wrong(int piece, String what) implements Report {}
+
+    /** Tallies of the replans that ended in one second of a run, by whether they began during its warm-up, and its {@link MachineTime}. */
+    record Second(int worker, int number, byte[] warmUp, byte[] measured, byte[] machine) implements Report {}
 
     /** The first of a kind of error in a run, or if it is fatal, why the worker has given up. */
     record Failure(String what, boolean fatal) implements Report {}

@@ -15,8 +15,7 @@ public final class Effort {
         PACKETS,
         ROUTE_CHANGES,
         TURNS,
-        IN_LINE_NS,
-        MISSED
+        IN_LINE_NS
     }
 
     private final long[] values;
@@ -25,7 +24,7 @@ public final class Effort {
         this.values = values;
     }
 
-    static Effort of(Driftwood heap, long nowNs, long cpuNs, long missed) {
+    static Effort of(Driftwood heap, long nowNs, long cpuNs) {
         RouteStats routes = heap.routeStats();
         return new Effort(
                 nowNs,
@@ -33,8 +32,7 @@ public final class Effort {
                 heap.packetsSent(),
                 routes.routeChanges(),
                 routes.waits(),
-                routes.timeInLine().toNanos(),
-                missed);
+                routes.timeInLine().toNanos());
     }
 
     static Effort sum(List<Effort> all) {

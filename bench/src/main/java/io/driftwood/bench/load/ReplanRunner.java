@@ -23,6 +23,7 @@ import io.driftwood.freight.Retry;
 import io.driftwood.freight.Share;
 import io.driftwood.freight.WrongAnswerException;
 import io.driftwood.freight.Zipf;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
@@ -49,6 +50,7 @@ final class ReplanRunner {
     private final ControlMessage.JoinRing ring;
     private final FreightPlanner planner;
     private final Consumer<ControlMessage.Report> reports;
+    private final Path loopThread;
     private final PartnerClock nextClock = new PartnerClock();
     private final Map<Integer, Recorder> recorders = new ConcurrentHashMap<>();
 
@@ -75,6 +77,7 @@ final class ReplanRunner {
         this.ring = ring;
         this.reports = reports;
         planner = new FreightPlanner(book, new Share(ring.index(), ring.of()));
+        loopThread = MachineTime.loopThreadOf(book.heap());
     }
 
     /** What this starts goes on for as long as the client does. */
@@ -93,6 +96,10 @@ final class ReplanRunner {
 
     int index() {
         return ring.index();
+    }
+
+    MachineTime machineTime() {
+        return MachineTime.read(loopThread);
     }
 
     AckedWrites acked() {
@@ -283,7 +290,7 @@ final class ReplanRunner {
         boolean wrong =
                 e instanceof WrongAnswerException || e instanceof FreedException || e instanceof BadArgumentException;
         if (!wrong && !isMiss(e)) throw e;
-        recorder.tally.count(wrong ? Count.WRONG : Count.MISSED);
+        recorder.tally.failed(wrong ? Count.WRONG : Count.MISSED, e.getClass().getSimpleName() + ": " + e.getMessage());
         if (e instanceof OverloadedException) recorder.tally.refused(calledNs);
         if (recorder.errorsSeen.add(e.getClass()))
             Thread.startVirtualThread(() -> report(new ControlMessage.Failure(e.toString(), false)));

@@ -1,7 +1,11 @@
 package io.driftwood.bench.load;
 
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.zip.DataFormatException;
 import org.HdrHistogram.Histogram;
 
@@ -9,6 +13,9 @@ import org.HdrHistogram.Histogram;
 public final class Tally {
     /** A miss counts as a replan that took this long. */
     public static final double MISS_MS = 60_000;
+
+    static final String NOT_BEGUN = "the planner was too far behind to begin it";
+    static final String NEVER_ENDED = "it was handed off, and never heard of again";
 
     static final int DIGITS = 3;
     static final long LONGEST_US = 3_600_000_000L;
@@ -39,12 +46,24 @@ public final class Tally {
     private final Histogram latenciesUs;
     private final Histogram roundTripsUs;
     private final Histogram refusalsUs;
+    private final Map<String, Long> failures;
 
     public Tally() {
-        this(new long[Count.KINDS], new Histogram(DIGITS), new Histogram(DIGITS), new Histogram(DIGITS));
+        this(
+                new long[Count.KINDS],
+                new Histogram(DIGITS),
+                new Histogram(DIGITS),
+                new Histogram(DIGITS),
+                new TreeMap<>());
     }
 
-    Tally(long[] counts, Histogram latenciesUs, Histogram roundTripsUs, Histogram refusalsUs) {
+    Tally(
+            long[] counts,
+            Histogram latenciesUs,
+            Histogram roundTripsUs,
+            Histogram refusalsUs,
+            Map<String, Long> failures) {
+        this.failures = failures;
         this.counts = counts;
         this.latenciesUs = latenciesUs;
         this.roundTripsUs = roundTripsUs;
@@ -59,8 +78,17 @@ public final class Tally {
         return get(Count.WON) + get(Count.LOST);
     }
 
+    public long failed() {
+        return get(Count.MISSED) + get(Count.WRONG);
+    }
+
+    /** The misses and the wrong answers, by their exception and its message. */
+    public Map<String, Long> failures() {
+        return Collections.unmodifiableMap(failures);
+    }
+
     long ended() {
-        return acknowledged() + get(Count.MISSED) + get(Count.WRONG);
+        return acknowledged() + failed();
     }
 
     public void add(Tally other) {
@@ -68,18 +96,19 @@ public final class Tally {
         latenciesUs.add(other.latenciesUs);
         roundTripsUs.add(other.roundTripsUs);
         refusalsUs.add(other.refusalsUs);
+        other.failures.forEach((kind, count) -> failures.merge(kind, count, Long::sum));
     }
 
     /** Once the load has stopped, whatever was offered and never heard of again is a miss too. */
     void settle() {
+        if (get(Count.OFFERED) > ended()) failures.put(NEVER_ENDED, get(Count.OFFERED) - ended());
         counts[Count.MISSED.code] = get(Count.OFFERED) - acknowledged() - get(Count.WRONG);
     }
 
     /** A percentile of all the replans that ended, with the misses and the wrong answers as the slowest. */
     public double percentileMs(double percent) {
         long answered = latenciesUs.getTotalCount();
-        long failed = get(Count.MISSED) + get(Count.WRONG);
-        double rank = percent / 100 * (answered + failed);
+        double rank = percent / 100 * (answered + failed());
         if (rank > answered) return MISS_MS;
         return answered == 0 ? 0 : latenciesUs.getValueAtPercentile(100 * rank / answered) / 1e3;
     }
@@ -110,6 +139,9 @@ public final class Tally {
     byte[] toBytes() {
         ByteBuffer out = ByteBuffer.allocate(8 * counts.length
                 + 3 * Integer.BYTES
+                + failures.keySet().stream()
+                        .mapToInt(kind -> 12 + 3 * kind.length())
+                        .sum()
                 + refusalsUs.getNeededByteBufferCapacity()
                 + latenciesUs.getNeededByteBufferCapacity()
                 + roundTripsUs.getNeededByteBufferCapacity());
@@ -117,6 +149,10 @@ public final class Tally {
         write(latenciesUs, out);
         write(roundTripsUs, out);
         write(refusalsUs, out);
+        failures.forEach((kind, count) -> {
+            byte[] text = kind.getBytes(StandardCharsets.UTF_8);
+            out.putInt(text.length).put(text).putLong(count);
+        });
         return Arrays.copyOf(out.array(), out.position());
     }
 
@@ -124,7 +160,13 @@ public final class Tally {
         ByteBuffer in = ByteBuffer.wrap(bytes);
         long[] counts = new long[Count.KINDS];
         Arrays.setAll(counts, _ -> in.getLong());
-        return new Tally(counts, read(in), read(in), read(in));
+        Tally tally = new Tally(counts, read(in), read(in), read(in), new TreeMap<>());
+        while (in.hasRemaining()) {
+            byte[] text = new byte[in.getInt()];
+            in.get(text);
+            tally.failures.put(new String(text, StandardCharsets.UTF_8), in.getLong());
+        }
+        return tally;
     }
 
     private static void write(Histogram histogram, ByteBuffer out) {

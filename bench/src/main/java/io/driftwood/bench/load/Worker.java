@@ -1,12 +1,13 @@
 package io.driftwood.bench.load;
 
-import io.driftwood.bench.audit.Audit;
 import io.driftwood.bench.audit.BookingLoad;
 import io.driftwood.bench.audit.ShellGameLoad;
 import io.driftwood.client.Driftwood;
+import io.driftwood.client.ExpiredException;
 import io.driftwood.client.Options;
 import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
+import io.driftwood.client.RefusedException;
 import io.driftwood.client.typed.Handle;
 import io.driftwood.client.typed.Schema;
 import io.driftwood.client.typed.TypedScope;
@@ -15,19 +16,16 @@ import io.driftwood.freight.OrderBook;
 import io.driftwood.freight.Proposal;
 import io.driftwood.freight.Retry;
 import io.driftwood.freight.Share;
+import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
-import java.nio.IntBuffer;
 import java.time.Duration;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One planner process of a {@link LoadDriver}. It does as it is told, until it is told to leave. */
 public final class Worker {
     private static final int HAND_OFF_CAPACITY = 1 << 16;
     private static final int REPORTS_CAPACITY = 256;
-    private static final int ORDERS_PER_PROGRESS = 20_000;
     private static final Duration POLL = Duration.ofMillis(200);
     private static final byte[] NOTHING = {};
 
@@ -37,6 +35,7 @@ public final class Worker {
     private final ControlMessage.Rendezvous rendezvous;
     private final Ref commands;
     private final Ref reports;
+    private final Ref answers;
     private final Ref handOffs;
     private final OrderBook book;
     private Share share = Share.ALL;
@@ -44,6 +43,8 @@ public final class Worker {
     private @Nullable OpenLoopRun run;
     private @Nullable ShellGameLoad game;
     private @Nullable BookingLoad bookings;
+    private @Nullable Auditor auditor;
+    private volatile boolean leaving;
     private int runNumber;
 
     private Worker(Options options, Schema schema, TypedScope scope, ControlMessage.Rendezvous rendezvous) {
@@ -55,6 +56,8 @@ public final class Worker {
         commands = Retry.get(() -> scope.raw().openChannel(Place.anywhere(), 16));
         // Beside the rendezvous, so that an outage elsewhere holds up no report.
         reports = Retry.get(() -> scope.raw().openChannel(Place.near(rendezvous.hellos()), REPORTS_CAPACITY));
+        // An audit's findings are too large for all to go through one shard.
+        answers = Retry.get(() -> scope.raw().openChannel(Place.anywhere(), REPORTS_CAPACITY));
         handOffs = Retry.get(() -> scope.raw().openChannel(Place.anywhere(), HAND_OFF_CAPACITY));
     }
 
@@ -84,8 +87,11 @@ public final class Worker {
     private boolean apply(String job, Handle<ControlMessage.Rendezvous> found, String clock)
             throws InterruptedException {
         try (book) {
+            String name = ManagementFactory.getRuntimeMXBean().getName();
             ControlChannel.send(
-                    schema, rendezvous.hellos(), new ControlMessage.Hello(commands, reports, handOffs, clock));
+                    schema,
+                    rendezvous.hellos(),
+                    new ControlMessage.Hello(commands, reports, answers, handOffs, clock, name));
             ControlMessage.Command command = next();
             for (; command == null; command = next()) {
                 // A driver enrols its workers before it takes its root down.
@@ -97,8 +103,12 @@ public final class Worker {
                 }
             }
             for (; !(command instanceof ControlMessage.Leave); command = next()) {
-                if (command != null) report(new ControlMessage.Done(obey(command)));
+                if (command == null) continue;
+                byte[] answer = obey(command);
+                if (!(command instanceof ControlMessage.Piece)) report(new ControlMessage.Done(share.index(), answer));
             }
+            leaving = true;
+            if (auditor != null) auditor.close();
             return true;
         } catch (RuntimeException e) {
             scope.send(rendezvous.hellos(), new ControlMessage.Failure(e.toString(), true));
@@ -117,7 +127,7 @@ public final class Worker {
                 runner = new ReplanRunner(book, schema, join, this::report);
                 runner.watch(handOffs);
             }
-            case ControlMessage.Load _ -> Loader.load(book, share, progress());
+            case ControlMessage.Piece piece -> Thread.startVirtualThread(() -> work(piece));
             case ControlMessage.FindPages _ -> {
                 Retry.run(book::findPages);
                 if (bookings != null) bookings.findPages();
@@ -159,31 +169,38 @@ public final class Worker {
                         .atLeast(fromMs)
                         .toBytes();
             }
-            case ControlMessage.GetAckedWrites _ -> {
+            case ControlMessage.BeginAudit(byte[] nodeOfShard) -> {
+                auditor = new Auditor(
+                        options.name("auditor-" + ProcessHandle.current().pid()),
+                        book.name(),
+                        ByteBuffer.wrap(nodeOfShard).asIntBuffer()::get);
                 return runner().acked().toBytes();
-            }
-            case ControlMessage.RunAudit(byte[] nodeOfShard) -> {
-                return inspect(ByteBuffer.wrap(nodeOfShard).asIntBuffer());
             }
             case ControlMessage.Leave _ -> {}
         }
         return NOTHING;
     }
 
-    /** With a client that has seen nothing of the run. */
-    private byte[] inspect(IntBuffer nodeOfShard) {
-        try (Driftwood fresh = Driftwood.connect(options.name("auditor"));
-                OrderBook same = OrderBook.open(fresh, book.name())) {
-            return Audit.inspect(same, share, nodeOfShard::get, progress()).toBytes();
+    private void work(ControlMessage.Piece piece) {
+        Share pages = new Share(piece.index(), piece.of());
+        try {
+            byte[] answer = NOTHING;
+            if (piece.isAudit())
+                answer = Objects.requireNonNull(auditor)
+                        .inspect(pages, what -> answer(new ControlMessage.Wrong(piece.index(), what)))
+                        .toBytes();
+            else Loader.load(book, pages, _ -> {});
+            answer(new ControlMessage.PieceDone(share.index(), piece.index(), answer));
+        } catch (RuntimeException e) {
+            if (leaving) return;
+            // Another worker may fare better with these. Anything else is a finding, which no repeat may hide.
+            boolean mayBeRepeated = piece.isAudit() && (e instanceof RefusedException || e instanceof ExpiredException);
+            report(new ControlMessage.Failure(e.toString(), !mayBeRepeated));
         }
     }
 
-    private LongConsumer progress() {
-        AtomicLong done = new AtomicLong();
-        return orders -> {
-            long now = done.addAndGet(orders);
-            if (now % ORDERS_PER_PROGRESS < orders) report(new ControlMessage.Progress(ORDERS_PER_PROGRESS));
-        };
+    private void answer(ControlMessage.Report report) {
+        ControlChannel.send(schema, answers, report);
     }
 
     private ReplanRunner runner() {
