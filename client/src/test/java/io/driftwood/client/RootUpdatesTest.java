@@ -23,6 +23,7 @@ class RootUpdatesTest {
     private final Stage stage = new Stage();
     private final Scope scope = stage.heap.scope();
     private final Ref a = stage.lend(scope, id(1, 1));
+    private int lastSlot = 1;
 
     private record Update(long sequence, long resolved, boolean exportAll, long[] held, long[] sent) {}
 
@@ -88,6 +89,50 @@ class RootUpdatesTest {
         assertTrue(update.exportAll());
         assertTrue(update.sent().length <= MessageType.MAX_REFS);
         assertTrue(next(1).exportAll());
+    }
+
+    @Test
+    void amongHundredsOfShardsOneThatLendsLittleIsToldEveryTwoSeconds() {
+        use400Shards();
+        for (int i = 0; i < 60; i++) {
+            lendFromShard1(1);
+            stage.pass(100);
+        }
+        assertEquals(3, updates(1).size());
+    }
+
+    @Test
+    void aShardThatLendsMuchNeedNotWaitForThat() {
+        use400Shards();
+        lendFromShard1(300);
+        stage.pass(500);
+        assertEquals(301, updates(1).get(0).held().length);
+    }
+
+    @Test
+    void theMoreAProgramHoldsTheMoreAShardMustLendToCauseAScan() {
+        long[] many = LongStream.range(2, 20_002).map(i -> id(2, (int) i)).toArray();
+        var read = scope.async().read(a);
+        stage.reply(stage.one(MessageType.READ), ok(image(many)));
+        assertTrue(read.isDone());
+        use400Shards();
+        lendFromShard1(300);
+        stage.pass(500);
+        assertEquals(List.of(), updates(1));
+        lendFromShard1(400);
+        stage.pass(500);
+        assertEquals(1, updates(1).size());
+    }
+
+    /** It returns just after a round of updates. */
+    private void use400Shards() {
+        stage.openShards(400);
+        for (int shard = 2; shard <= 400; shard++) stage.lend(scope, id(shard, 1));
+        while (updates(1).isEmpty()) stage.pass(100);
+    }
+
+    private void lendFromShard1(int count) {
+        for (int i = 0; i < count; i++) stage.lend(scope, id(1, ++lastSlot));
     }
 
     private Update next(int shard) {

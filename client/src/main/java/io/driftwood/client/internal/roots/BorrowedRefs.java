@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
  * the shard would cease to count as a root an object that another shard points to, and free it.
  */
 final class BorrowedRefs implements SessionListener {
-    private static final int BUSY_REQUESTS = 256;
     private static final long QUIET_NS = 500 * MS;
     private static final long RIDE_NS = 300 * MS;
     private static final int EARLY_EXPORTS = MessageType.MAX_REFS / 2;
@@ -78,7 +77,7 @@ final class BorrowedRefs implements SessionListener {
     public void beginReply(RequestFrame frame) {
         if (requestsSinceScan == 0) scannedNs = loop.now();
         everAnswered = true;
-        requestsSinceScan = Math.min(BUSY_REQUESTS, requestsSinceScan + frame.size());
+        requestsSinceScan = Math.min(RootUpdates.MAX_BUSY_REQUESTS, requestsSinceScan + frame.size());
         updates.pollSoon();
     }
 
@@ -122,9 +121,11 @@ final class BorrowedRefs implements SessionListener {
                 || prepared != null;
     }
 
-    boolean isDue() {
-        if (prepared != null || session.locator.isSilent() || !isUnsettled()) return false;
-        return requestsSinceScan >= BUSY_REQUESTS || loop.now() - scannedNs >= QUIET_NS;
+    /** @param isRound whether this is a time for those that have lent little */
+    boolean isDue(boolean isRound) {
+        boolean hasWaited =
+                requestsSinceScan >= updates.busyRequests() || (isRound && loop.now() - scannedNs >= QUIET_NS);
+        return hasWaited && prepared == null && !session.locator.isSilent() && isUnsettled();
     }
 
     void beginScan() {
@@ -143,7 +144,7 @@ final class BorrowedRefs implements SessionListener {
     }
 
     void abandonScan() {
-        if (preparing != null) requestsSinceScan = BUSY_REQUESTS;
+        if (preparing != null) requestsSinceScan = RootUpdates.MAX_BUSY_REQUESTS;
         preparing = null;
     }
 

@@ -16,6 +16,18 @@ public final class RootUpdates implements RootTable.Scanner {
     /** Rest after a scan for each reference in it, which keeps scans to about a hundredth of the loop's time. */
     private static final long REST_NS = 1000;
 
+    /**
+     * Shards that have lent little are told in rounds, which are so far apart for each shard in use. Among hundreds one would be due
+     * at every poll, and each would be sent a list for every few requests (journal/planner-among-shards.md).
+     */
+    private static final long ROUND_NS_PER_SHARD = 5 * MS;
+
+    // A shard that has answered so many requests need not wait for a round. The more a scan visits, the more it takes
+    // to earn one.
+    private static final int MIN_BUSY_REQUESTS = 256;
+    static final int MAX_BUSY_REQUESTS = 4096;
+    private static final int REFS_PER_BUSY_REQUEST = 32;
+
     private final ProgramLoop loop;
     private final RootTable table;
     private final ByShard<BorrowedRefs> borrowed = new ByShard<>();
@@ -26,12 +38,15 @@ public final class RootUpdates implements RootTable.Scanner {
     private boolean polling;
     private long visited;
     private long nextScanNs;
+    private long nextRoundNs;
+    private int busyRequests = MIN_BUSY_REQUESTS;
 
     RootUpdates(ProgramLoop loop, MessageEncoder encoder, RootTable table, ShardSessions sessions) {
         this.loop = loop;
         this.table = table;
         sessions.listen(session -> borrowed.add(session.shard, new BorrowedRefs(loop, encoder, this, session)));
         nextScanNs = loop.now();
+        nextRoundNs = loop.now();
     }
 
     /** The reference is in a request to another shard than its own. */
@@ -55,6 +70,10 @@ public final class RootUpdates implements RootTable.Scanner {
         return table.releases();
     }
 
+    int busyRequests() {
+        return busyRequests;
+    }
+
     void pollSoon() {
         if (polling) return;
         polling = true;
@@ -64,11 +83,13 @@ public final class RootUpdates implements RootTable.Scanner {
     private void poll() {
         polling = false;
         boolean mayScan = !table.isScanning() && loop.now() - nextScanNs >= 0;
+        boolean isRound = mayScan && loop.now() - nextRoundNs >= 0;
+        if (isRound) nextRoundNs = loop.now() + borrowed.all().size() * ROUND_NS_PER_SHARD;
         boolean scan = false;
         for (BorrowedRefs refs : borrowed.all()) {
             refs.poll();
             if (refs.isUnsettled()) pollSoon();
-            if (!mayScan || !refs.isDue()) continue;
+            if (!mayScan || !refs.isDue(isRound)) continue;
             refs.beginScan();
             scan = true;
         }
@@ -87,6 +108,7 @@ public final class RootUpdates implements RootTable.Scanner {
     @Override
     public void finished() {
         nextScanNs = loop.now() + visited * REST_NS;
+        busyRequests = (int) Math.max(MIN_BUSY_REQUESTS, Math.min(MAX_BUSY_REQUESTS, visited / REFS_PER_BUSY_REQUEST));
         for (BorrowedRefs refs : borrowed.all()) refs.finishScan();
     }
 
