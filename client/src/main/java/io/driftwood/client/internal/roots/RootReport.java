@@ -223,6 +223,11 @@ public final class RootReport implements RootTable.Scanner {
         return true;
     }
 
+    /** Otherwise no part has a batch, and need not look. */
+    boolean isUnderWay() {
+        return awaited > 0;
+    }
+
     void awaitOneMore() {
         awaited++;
     }

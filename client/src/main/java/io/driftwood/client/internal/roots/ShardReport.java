@@ -121,7 +121,7 @@ final class ShardReport implements SessionListener {
 
     @Override
     public boolean hasWork() {
-        return hasDueBatch() || awaitsAnswer();
+        return report.isUnderWay() && (hasDueBatch() || awaitsAnswer());
     }
 
     private boolean hasDueBatch() {
@@ -130,7 +130,7 @@ final class ShardReport implements SessionListener {
 
     @Override
     public boolean awaitsAnswer() {
-        return !inFlight.isEmpty() || !gathered.isEmpty();
+        return report.isUnderWay() && (!inFlight.isEmpty() || !gathered.isEmpty());
     }
 
     void clear() {
@@ -141,6 +141,7 @@ final class ShardReport implements SessionListener {
 
     @Override
     public void flush(Link leader) {
+        if (!report.isUnderWay()) return;
         for (int i = 0; i < gathered.size(); i++) {
             MarkBatch batch = gathered.get(i);
             if (batch.sentTo != leader)
@@ -155,7 +156,7 @@ final class ShardReport implements SessionListener {
     /** Marks that go with a write cost nothing: they share its packet, its entry in the log, and the packet of its reply. */
     @Override
     public void framesSent(Link leader) {
-        if (!waiting.isEmpty() && session.hasUnansweredWrites()) sendWaiting(leader);
+        if (report.isUnderWay() && !waiting.isEmpty() && session.hasUnansweredWrites()) sendWaiting(leader);
     }
 
     private boolean canSend() {
@@ -175,6 +176,7 @@ final class ShardReport implements SessionListener {
 
     @Override
     public void resend(Link leader) {
+        if (!report.isUnderWay()) return;
         for (MarkBatch batch : inFlight)
             if (batch.sentTo != leader || session.locator.isLost(batch.sentNs, batch.sendings)) send(batch, leader);
         flush(leader);

@@ -50,6 +50,10 @@ final class Lane {
     private final ArrayDeque<Request> waiting = new ArrayDeque<>();
 
     private final boolean writes;
+
+    /** In the three queues. Among hundreds of shards they are out of the processor's cache, so none is asked. */
+    private int queued;
+
     private long queuedBytes;
     private long waitingBytes;
     private int begunPlaces;
@@ -83,16 +87,21 @@ final class Lane {
 
     /** Whether new work would have credit, and pass no other. */
     boolean isOpen() {
-        return waiting.isEmpty() && hasCreditToSpare();
+        return !hasWaiting() && hasCreditToSpare();
+    }
+
+    private boolean hasWaiting() {
+        return queued > 0 && !waiting.isEmpty();
     }
 
     boolean hasCreditToSpare() {
-        return spentBytes + cost(queuedBytes - waitingBytes, ready.size() + apart.size()) < creditBytes;
+        return spentBytes + cost(queuedBytes - waitingBytes, queued == 0 ? 0 : queued - waiting.size()) < creditBytes;
     }
 
     void add(Request request) {
         boolean isApart = writes ? passesQueue(request) : request.expectsImmutable;
         (isApart ? apart : ready).add(request);
+        queued++;
         queuedBytes += request.ops.length();
         if (request.keepsPlace() && !request.endsLocks()) lastSend = request;
     }
@@ -104,6 +113,7 @@ final class Lane {
 
     void holdBack(Request newWork) {
         waiting.add(newWork);
+        queued++;
         queuedBytes += newWork.ops.length();
         waitingBytes += newWork.ops.length();
     }
@@ -111,21 +121,23 @@ final class Lane {
     /** Lets in as much new work as there is credit for, up to so many requests, and returns how many. */
     int release(int most) {
         int count = 0;
-        for (; count < most && !waiting.isEmpty(); count++) {
+        for (; count < most && hasWaiting(); count++) {
             if (begunPlaces < PLACES_FOR_BEGUN && !hasCreditToSpare()) break;
             begunPlaces = Math.max(0, begunPlaces - PLACES_FOR_BEGUN);
             Request next = waiting.remove();
+            queued--;
             queuedBytes -= next.ops.length();
             waitingBytes -= next.ops.length();
             add(next);
         }
-        if (waiting.isEmpty()) begunPlaces = 0;
+        if (!hasWaiting()) begunPlaces = 0;
         return count;
     }
 
     /** Takes a request out, and says whether it was there. */
     boolean withdraw(Request request) {
         if (!ready.removeLastOccurrence(request)) return false;
+        queued--;
         queuedBytes -= request.ops.length();
         return true;
     }
@@ -139,6 +151,7 @@ final class Lane {
                     continue;
                 }
                 taken.add(request);
+                queued--;
                 queuedBytes -= request.ops.length();
                 if (queue == waiting) waitingBytes -= request.ops.length();
             }
@@ -155,11 +168,12 @@ final class Lane {
     }
 
     private boolean canTakeFrom(ArrayDeque<Request> queue) {
-        return !queue.isEmpty() && (spentBytes < creditBytes || (writes && queue == apart));
+        return queued > 0 && !queue.isEmpty() && (spentBytes < creditBytes || (writes && queue == apart));
     }
 
     /** Of reads: the queue whose turn it is. */
     ArrayDeque<Request> older() {
+        if (queued == 0) return apart;
         if (ready.isEmpty() || apart.isEmpty()) return ready.isEmpty() ? apart : ready;
         return apart.element().queuedNs - ready.element().queuedNs < 0 || ready.element().isNewWork ? apart : ready;
     }
@@ -191,6 +205,7 @@ final class Lane {
                 && frame.size() < mostRequests
                 && bytes + queue.element().ops.length() <= FRAME_BYTES);
         frame.costBytes = cost(bytes, frame.size());
+        queued -= frame.size();
         queuedBytes -= bytes;
         frames++;
         requestsInFlight += frame.size();
@@ -225,7 +240,7 @@ final class Lane {
         bottleneck = header.bottleneck();
         // Among very many programs each has just its one request. A queue that chance has made long would then run out
         // of time.
-        Request next = waiting.peek();
+        Request next = queued == 0 ? null : waiting.peek();
         if (next != null && nowNs - next.queuedNs > (next.deadlineNs - nowNs) / 2)
             creditBytes = (int) Math.max(creditBytes, cost(next.ops.length(), 1) + 1);
     }
@@ -251,6 +266,7 @@ final class Lane {
 
     /** For how long the oldest new work has waited. */
     long newWorkWaitNs(long nowNs) {
+        if (queued == 0) return 0;
         Request oldest = !ready.isEmpty() && ready.element().isNewWork ? ready.peek() : waiting.peek();
         return oldest == null ? 0 : waitNs(oldest, nowNs);
     }
@@ -267,6 +283,7 @@ final class Lane {
 
     /** For how long work that has begun has been kept waiting by the shard. Sends have a window of their own, and don't count. */
     long begunWaitNs(long nowNs) {
+        if (queued == 0) return 0;
         Request oldest = writes ? ready.peek() : older().peek();
         boolean counts = bottleneck != Bottleneck.NONE && bottleneck != Bottleneck.COLLECTOR;
         return counts && oldest != null && !oldest.isNewWork && oldest.sequencer == null ? waitNs(oldest, nowNs) : 0;
@@ -277,7 +294,7 @@ final class Lane {
     }
 
     int queued() {
-        return ready.size() + apart.size() + waiting.size();
+        return queued;
     }
 
     long queuedBytes() {

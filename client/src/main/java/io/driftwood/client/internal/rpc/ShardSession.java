@@ -17,13 +17,11 @@ import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.HintsMessage;
 import io.driftwood.wire.message.MessageBody;
 import io.driftwood.wire.message.ProvisionalReplyMessage;
-import io.driftwood.wire.message.ReadMessage;
 import io.driftwood.wire.message.RedirectMessage;
 import io.driftwood.wire.message.ReplyHeader;
 import io.driftwood.wire.message.ReplyMessage;
 import io.driftwood.wire.message.RequestList;
 import io.driftwood.wire.message.TermCheckReplyMessage;
-import io.driftwood.wire.message.WriteMessage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -61,8 +59,6 @@ public final class ShardSession implements LeaderLocator.Pinger {
     private final ShardSessions sessions;
     public final ClientReadQuorum readQuorum;
     private final FenceNotice fence;
-    private final ReadMessage read = new ReadMessage();
-    private final WriteMessage write = new WriteMessage();
     private final Lane reads;
     private final Lane writes;
     private final LossDetector losses;
@@ -237,8 +233,8 @@ public final class ShardSession implements LeaderLocator.Pinger {
 
     private void send(RequestFrame frame, Link to) {
         MessageBody head = frame.writes
-                ? write.set(frame.number, resolved(), frame.previous)
-                : read.set(frame.number, resolved()).as(readType(frame, to));
+                ? sessions.write.set(frame.number, resolved(), frame.previous)
+                : sessions.read.set(frame.number, resolved()).as(readType(frame, to));
         Writer out = encoder.frame(shard, laneOf(frame).demand(), head);
         frame.writeRequests(out);
         to.send(out);
@@ -258,7 +254,7 @@ public final class ShardSession implements LeaderLocator.Pinger {
     @Override
     public void ping(Link to) {
         long resolved = resolved();
-        to.send(encoder.frame(shard, read.set(++lastNumber, resolved)));
+        to.send(encoder.frame(shard, sessions.read.set(++lastNumber, resolved)));
     }
 
     /** Sends again what this leader has not been sent, or has not answered in a long time. */
@@ -269,9 +265,7 @@ public final class ShardSession implements LeaderLocator.Pinger {
         for (RequestFrame frame : frames) {
             if (frame.earlyReply != null) continue;
             boolean lost = frame.sentTo != leader
-                    || leader.queuedBytes() < MAX_LINK_BYTES
-                            && losses.isOverdue(frame, laneOf(frame))
-                            && losses.isMissing(frame);
+                    || losses.isOverdue(frame, laneOf(frame)) && losses.isMissing(frame) && hasRoom(leader);
             if (!lost && frame.provisional != null && readQuorum.mustAskLeader(frame))
                 readQuorum.askLeader(leader, ++lastNumber, resolved());
             // A shard drops a WRITE that comes before the one that it follows.

@@ -9,6 +9,8 @@ import io.driftwood.client.internal.routing.LeaderLocators;
 import io.driftwood.platform.Link;
 import io.driftwood.wire.Invariants;
 import io.driftwood.wire.Reader;
+import io.driftwood.wire.message.ReadMessage;
+import io.driftwood.wire.message.WriteMessage;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
@@ -95,6 +97,10 @@ public final class ShardSessions {
 
     /** For one request's part of a reply. */
     final Reader result = new Reader();
+
+    // For the heads of frames.
+    final ReadMessage read = new ReadMessage();
+    final WriteMessage write = new WriteMessage();
 
     public ShardSessions(ProgramLoop loop, MessageEncoder encoder, LeaderLocators locators) {
         this.loop = loop;
