@@ -44,7 +44,14 @@ public final class CrowdedSimulation {
     /** The most that a planner starts as it gets busy. */
     private static final int LOOPS = 2;
 
-    private static final int ORDERS_PER_NODE = 1024;
+    /** On each node, for each planner. A quiet order then rests for a deadline between its replans. */
+    private static final int ORDERS = 96;
+
+    // The beginning of a mark: how often, for how long, and what it adds to each packet of a node's.
+    private static final long MARK_PERIOD_NS = 15 * SECOND;
+    private static final long MARK_NS = 4 * SECOND;
+    private static final long MARK_DELAY_NS = 15 * MS;
+
     private static final long ELECTION_NS = 2 * SECOND;
     private static final int ENTRY_CACHE_BYTES = 2 << 20;
     private static final long WARM_UP_NS = 3 * SECOND;
@@ -73,8 +80,8 @@ public final class CrowdedSimulation {
                 .withWork(REQUEST_NS * FULL_PLANNERS / planners, REPLAN_NS * FULL_NODES / nodes);
         Tuning tuning = Tuning.PRODUCTION.withEntryCache(ENTRY_CACHE_BYTES).withElection(ELECTION_NS);
         try (var timed = new TimedCluster(
-                nodes, planners, ORDERS_PER_NODE, costs, seed, options -> options.loops(LOOPS), tuning)) {
-            var orders = new SkewedOrders(nodes, FULL_NODES, ORDERS_PER_NODE, new SeededRandom(seed));
+                nodes, planners, ORDERS * planners, costs, seed, options -> options.loops(LOOPS), tuning)) {
+            var orders = new SkewedOrders(nodes, FULL_NODES, ORDERS * planners, new SeededRandom(seed));
             for (TimedPlanner planner : timed.planners) planner.pickFrom(orders);
             for (SimulatedHost host : timed.plannerHosts) host.delayPackets(RELAY_NS);
             timed.offer(FULL_REPLANS_PER_S * nodes / FULL_NODES * planners / FULL_PLANNERS);
@@ -84,8 +91,10 @@ public final class CrowdedSimulation {
     }
 
     private void run(int seconds, SeededRandom random) {
-        for (Machine machine : timed.cluster.machines())
-            new SharedHost(requireNonNull(machine.process()), timed.world, random.split());
+        for (Machine machine : timed.cluster.machines()) {
+            var host = new SharedHost(requireNonNull(machine.process()), timed.world, random.split());
+            timed.world.after(MARK_PERIOD_NS / 2, () -> mark(machine, host, true));
+        }
         for (TimedPlanner planner : timed.planners) {
             var host = new SharedHost(planner.process, timed.world, random.split());
             planner.trace((path, failure) -> ended(path, failure, host));
@@ -105,6 +114,12 @@ public final class CrowdedSimulation {
                     timed.cluster.fullCycles());
         }
         printTotals();
+    }
+
+    private void mark(Machine machine, SharedHost host, boolean begins) {
+        host.setMarking(begins);
+        machine.host().delayPackets(begins ? MARK_DELAY_NS : 0);
+        timed.world.after(begins ? MARK_NS : MARK_PERIOD_NS - MARK_NS, () -> mark(machine, host, !begins));
     }
 
     private void ended(CriticalPath path, @Nullable Throwable failure, SharedHost host) {

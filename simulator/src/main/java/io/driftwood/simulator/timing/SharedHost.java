@@ -23,6 +23,9 @@ final class SharedHost {
     /** Six tenths. */
     private static final Stalls STARVED = new Stalls(160 * MS, 240 * MS);
 
+    /** A mark takes 38% of a node's loop, beside the host's tenth. */
+    private static final Stalls MARKING = new Stalls(25 * MS, 20 * MS);
+
     private static final int CROWDED_PERCENT = 10;
     private static final int STARVED_PERCENT = 4;
 
@@ -30,6 +33,7 @@ final class SharedHost {
     private final World world;
     private final SeededRandom random;
     private Stalls stalls = USUAL;
+    private boolean isMarking;
     private long spellEndsNs;
     private long starvedUntilNs = Long.MIN_VALUE;
 
@@ -46,6 +50,11 @@ final class SharedHost {
         return starvedUntilNs >= thenNs;
     }
 
+    /** The simulated heap is too small for its marks to take a node's time, so this stands in for them. */
+    void setMarking(boolean isMarking) {
+        this.isMarking = isMarking;
+    }
+
     private void runAWhile() {
         if (stalls == STARVED) starvedUntilNs = world.nowNs();
         if (world.nowNs() >= spellEndsNs) {
@@ -54,6 +63,6 @@ final class SharedHost {
             spellEndsNs = world.nowNs() + SPELL_NS / 2 + random.below(SPELL_NS);
         }
         if (stalls == STARVED) starvedUntilNs = Long.MAX_VALUE;
-        stalls.once(process, world, random, this::runAWhile);
+        (isMarking && stalls == USUAL ? MARKING : stalls).once(process, world, random, this::runAWhile);
     }
 }
