@@ -146,6 +146,73 @@ class BlanksTest {
         assertEquals(sent, stage.heap.requestsSent());
     }
 
+    /** Their own leases would queue behind it, by the thousand, and look like an overload. */
+    @Test
+    void theyDoSoForNearlyAllOfTheirTime() {
+        emptyAPoolThatHasGrown();
+        links(3);
+        stage.take(MessageType.WRITE);
+        long sent = stage.heap.requestsSent();
+        stage.pass(4200);
+        assertEquals(sent, stage.heap.requestsSent());
+    }
+
+    @Test
+    void andWhileTheShardIsSilentForLongerThanARefillMayWait() {
+        emptyAPoolThatHasGrown();
+        stage.down.add(2);
+        stage.pass(500);
+        links(200);
+        stage.pass(3000);
+        long sent = stage.heap.requestsSent();
+        stage.down.clear();
+        stage.pass(200);
+        long leases = stage.heap.requestsSent() - sent;
+        assertTrue(leases > 0 && leases < 10, () -> leases + " leases");
+    }
+
+    @Test
+    void aPoolInSteadyUseOutlastsAStallOfItsShard() {
+        linkSteadily();
+        stage.down.add(2);
+        for (int i = 0; i < 60; i++, stage.pass(20)) {
+            var linked = link(8);
+            answerAllThatAreUp();
+            assertTrue(linked.isDone(), "after " + 20 * i + " ms");
+        }
+    }
+
+    /** As when it is also the home, and the transactions are waiting for their reads. */
+    @Test
+    void aPoolThatIsIdleWhileItsShardIsSilentKeepsItsBlanks() {
+        Ref unanswered = stage.lend(scope, id(2, 1));
+        linkSteadily();
+        stage.down.add(2);
+        var unused = scope.async().getLong(unanswered, 0);
+        stage.pass(2000);
+        stage.take(MessageType.WRITE);
+        links(40);
+        assertEquals(40, commitsSent());
+    }
+
+    /** Fifty times a second. */
+    private void linkSteadily() {
+        for (int i = 0; i < 150; i++, stage.pass(20)) {
+            var unused = link(8);
+            answerAllThatAreUp();
+        }
+    }
+
+    private void answerAllThatAreUp() {
+        for (var writes = stage.take(MessageType.WRITE); !writes.isEmpty(); writes = stage.take(MessageType.WRITE)) {
+            for (Sent write : writes) {
+                if (stage.down.contains(write.node())) continue;
+                var outcomes = write.requests().stream().map(each -> Stage.isLease(each) ? stage.grant(each) : ok());
+                stage.reply(write, outcomes.toArray(Writer[]::new));
+            }
+        }
+    }
+
     @Test
     void commitsThatARefillDoesNotServeSendLeasesOfTheirOwn() {
         Sent refill = emptyAPoolThatHasGrown();

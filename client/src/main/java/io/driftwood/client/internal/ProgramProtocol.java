@@ -156,7 +156,7 @@ public final class ProgramProtocol implements Actor {
         migrator = new Migrator(loop, dispatcher, selector, forwarding);
         admin = new AdminClient(loop, encoder, maps);
 
-        var pools = new BlankPools(loop, dispatcher, roots);
+        var pools = new BlankPools(loop, dispatcher, locators, roots);
         contention = new Contention(loop, dispatcher, selector, forwarding);
         committer = new Committer(
                 loop,

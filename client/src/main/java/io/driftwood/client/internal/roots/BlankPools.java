@@ -5,6 +5,7 @@ import static io.driftwood.client.internal.common.ProgramLoop.MS;
 import io.driftwood.client.internal.common.ByShard;
 import io.driftwood.client.internal.common.CallFailure;
 import io.driftwood.client.internal.common.ProgramLoop;
+import io.driftwood.client.internal.routing.LeaderLocators;
 import io.driftwood.client.internal.routing.Where;
 import io.driftwood.client.internal.rpc.Dispatcher;
 import io.driftwood.client.internal.rpc.Request;
@@ -25,11 +26,11 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>A commit takes a blank for each of its new objects. A pool that is half empty asks for more, and the request rides in a
- *       frame of commits.
- *   <li>A pool grows as it is used, without waiting for an answer, until it lasts for about half a second.
+ *       frame of commits. It needs no credit.
+ *   <li>A pool grows as it is used, without waiting for an answer. In steady use it outlasts a stall of its shard.
  *   <li>A commit that finds a pool empty sends a {@link BlankLease} of its own. At one that has grown it waits for a refill instead,
  *       since leases for single commits would treble the writes of a program that is behind. If the shard gives too few, or the
- *       commit's time runs short, it sends its own after all.
+ *       commit's time has nearly run out, it sends its own after all.
  *   <li>A pool shrinks when it is little used, and lets its blanks go when it is idle. They are then garbage. One that is wanted
  *       again soon afterwards is kept for longer the next time, or a slow program would wait at every commit.
  * </ol>
@@ -48,19 +49,25 @@ public final class BlankPools {
 
     private static final int MAX_IDLE_STOCK = 128;
     private static final long REVIEW_NS = 500 * MS;
+
+    /** A pool that is in steady use has blanks for at least so many reviews, which is about as long as a busy machine stalls. */
+    private static final int REVIEWS_IN_STOCK = 3;
+
     private static final int MIN_KEPT_REVIEWS = 2;
     private static final int MAX_KEPT_REVIEWS = 120;
     private static final long REFILL_NS = 2000 * MS;
 
     private final ProgramLoop loop;
     private final Dispatcher dispatcher;
+    private final LeaderLocators locators;
     private final ProgramRoots roots;
     private final ByShard<@Nullable Pool[]> byClass = new ByShard<>();
     private final List<Pool> pools = new ArrayList<>();
 
-    public BlankPools(ProgramLoop loop, Dispatcher dispatcher, ProgramRoots roots) {
+    public BlankPools(ProgramLoop loop, Dispatcher dispatcher, LeaderLocators locators, ProgramRoots roots) {
         this.loop = loop;
         this.dispatcher = dispatcher;
+        this.locators = locators;
         this.roots = roots;
     }
 
@@ -172,9 +179,13 @@ public final class BlankPools {
         }
 
         private void refill() {
-            int most = Math.min(Limit.RESERVED_OBJECTS.max(), Math.max(target, 2 * target - expected()));
+            ask(Math.min(Limit.RESERVED_OBJECTS.max(), Math.max(target, 2 * target - expected())));
+        }
+
+        void ask(int most) {
             asked += most;
-            dispatcher.submit(new Refill(this, most), loop.now() + REFILL_NS);
+            Refill refill = new Refill(this, most);
+            dispatcher.submit(refill, refill.deadlineNs);
         }
 
         void await(Wait wait) {
@@ -185,7 +196,7 @@ public final class BlankPools {
             if (asked < owed) refill();
         }
 
-        /** A lease of a commit's own would only queue behind a slow refill, so it is sent as late as can be. */
+        /** A lease of a commit's own would only queue behind a slow refill, so it is sent only to end the commit at its deadline. */
         private void reviewWaits() {
             List<Wait> late = new ArrayList<>();
             waits.removeIf(wait -> !wait.waiter.mayAwaitRefill() && late.add(wait));
@@ -221,7 +232,9 @@ public final class BlankPools {
 
         /** True if the pool has gone. */
         boolean review() {
-            if (usedLately < target) target = Math.max(MIN_STOCK, target / 2);
+            // Commits gather behind a silent shard, and will all want their blanks at once.
+            if (locators.isSilent(shard)) return false;
+            target = Math.max(MIN_STOCK, Math.min(MAX_STOCK, (target + REVIEWS_IN_STOCK * usedLately) / 2));
             idleReviews = usedLately == 0 ? idleReviews + 1 : 0;
             usedLately = 0;
             if (idleReviews > MAX_KEPT_REVIEWS) {
@@ -281,11 +294,18 @@ public final class BlankPools {
     private final class Refill extends BlankLease {
         private final Pool pool;
         private final int most;
+        private final long deadlineNs = loop.now() + REFILL_NS;
 
         Refill(Pool pool, int most) {
             super(pool.shard, pool.sizeClass, 0, most);
             this.pool = pool;
             this.most = most;
+        }
+
+        /** Commits at other shards wait for it. */
+        @Override
+        protected boolean needsNoCredit() {
+            return true;
         }
 
         @Override
@@ -295,6 +315,9 @@ public final class BlankPools {
 
         @Override
         protected void onFailure(CallFailure failure) {
+            // It never left, and those who wait for it have more time than it had.
+            boolean wasLate = loop.ended() == null && loop.now() - deadlineNs >= 0;
+            if (wasLate && pool.owed > 0) pool.ask(most);
             pool.refillEnded(most);
         }
     }

@@ -38,7 +38,7 @@ public final class LeaderLocators {
         return maps.unreached(shard);
     }
 
-    boolean isSilent(int shard) {
+    public boolean isSilent(int shard) {
         LeaderLocator locator = locators.find(shard);
         return locator != null && locator.isSilent();
     }

@@ -43,7 +43,7 @@ final class Lane {
     /** Those that go next, in the order that they came. */
     final ArrayDeque<Request> ready = new ArrayDeque<>();
 
-    /** Those that go in frames of their own. Of reads, the immutable. Of writes, those that pass the queue to end locks. */
+    /** Those that go in frames of their own. Of reads, the immutable. Of writes, those that pass the queue, as they need no credit. */
     final ArrayDeque<Request> apart = new ArrayDeque<>();
 
     /** New work for which there is no credit, or no time in this turn. */
@@ -107,7 +107,7 @@ final class Lane {
     }
 
     private boolean passesQueue(Request write) {
-        if (!write.endsLocks() || hasCreditToSpare()) return false;
+        if (!write.needsNoCredit() || hasCreditToSpare()) return false;
         return !write.keepsPlace() || lastSend == null || lastSend.ended;
     }
 

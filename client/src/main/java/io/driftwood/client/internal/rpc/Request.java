@@ -192,6 +192,11 @@ public abstract class Request {
         return first == RequestKind.DECIDE.code() || first == RequestKind.ABORT.code();
     }
 
+    /** A1: whether it may pass the writes that wait for credit. There must be few such, and others must be waiting for them. */
+    protected boolean needsNoCredit() {
+        return endsLocks();
+    }
+
     /** Whether its sender would rather make another plan than have it wait for room on that shard. */
     protected boolean hasRoomElsewhere(int shard) {
         return false;
