@@ -5,6 +5,7 @@ import static io.driftwood.client.Stage.frame;
 import static io.driftwood.client.Stage.id;
 import static io.driftwood.client.Stage.result;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import io.driftwood.wire.Bottleneck;
 import io.driftwood.wire.MessageType;
@@ -14,6 +15,7 @@ import io.driftwood.wire.Reader;
 import io.driftwood.wire.RequestKind;
 import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.ReplyHeader;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -70,6 +72,34 @@ class CreditWindowTest {
         var read = scope.async().getLong(object, 0);
         stage.reply(stage.one(MessageType.READ), Stage.outcome(Outcome.OK, 6));
         assertEquals(6, result(read));
+    }
+
+    /** Commits at other shards would wait behind this one's queue. */
+    @Test
+    void norDoesARefillOfBlanks() {
+        Ref elsewhere = stage.lend(scope, id(2, 1));
+        grant(0);
+        var unused = List.of(write(), write());
+        stage.one(MessageType.WRITE);
+        var linked = scope.async().transactOnce(tx -> {
+            tx.setRef(elsewhere, 0, tx.create(Place.onShard(1), Draft.of()));
+            return CompletableFuture.completedFuture(true);
+        });
+        List<byte[]> passed = stage.one(MessageType.WRITE).requests();
+        assertEquals(List.of(true), passed.stream().map(Stage::isLease).toList());
+        assertFalse(linked.isDone());
+    }
+
+    /** A3. The calls that came due meanwhile are made all at once, behind one that seems to have waited for long. */
+    @Test
+    void aProgramThatHasStoodStillIsNotOverloaded() {
+        grant(0);
+        var unused = List.of(write(), write());
+        stage.pass(100);
+        stage.pause(1500);
+        List<CompletableFuture<Void>> due = new ArrayList<>();
+        for (int i = 0; i < 10; i++, stage.pass(10)) due.add(write());
+        assertEquals(0, due.stream().filter(CompletableFuture::isDone).count());
     }
 
     @Test

@@ -264,6 +264,12 @@ final class Lane {
         bottleneck = Bottleneck.NONE;
     }
 
+    /** A3: the program has not run for the last so long, so its requests have waited for nothing that new work would meet. */
+    void stoodStill(long ns, long nowNs) {
+        long waitedNs = Math.max(newWorkWaitNs(nowNs), begunWaitNs(nowNs));
+        stalledNs = nowNs - Math.max(0, waitedNs - ns);
+    }
+
     /** For how long the oldest new work has waited. */
     long newWorkWaitNs(long nowNs) {
         if (queued == 0) return 0;

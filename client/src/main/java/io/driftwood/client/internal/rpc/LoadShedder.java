@@ -6,6 +6,8 @@ import static io.driftwood.client.internal.common.ProgramLoop.MS;
  * A2 and A3: when new work is refused, rather than left to wait for credit. The shards keep their own queues short, so any excess
  * gathers in the program, which has only to look at how long it waits there. A call is refused as it comes, or not at all.
  *
+ * <p>The states are those of the program as a whole. A shard whose queue is much longer than the common one is judged alone.
+ *
  * <pre>
  * FLOWING --- work waits ---> QUEUEING --- the backlog has doubled, and the wait is long ---> SHEDDING
  *    ^------- none does ---------'------------------- nothing is refused ------------------------'
@@ -34,8 +36,8 @@ final class LoadShedder {
     /** A shorter wait is no proof of an overload by itself, however short a call's deadline is. */
     private static final long MIN_HOPELESS_NS = 1000 * MS;
 
-    /** While only a few shards of many are behind, new work may wait there for one part in so many of its time. */
-    private static final int LOCAL_PARTS = 4;
+    /** While only a few shards of many are behind, new work may wait there for this share of its time. Its commit needs the rest. */
+    private static final double LOCAL_SHARE = 0.4;
 
     private enum State {
         FLOWING,
@@ -58,7 +60,8 @@ final class LoadShedder {
 
     private int requests;
     private long begunWaitNs;
-    private boolean isLocal;
+    private long commonWaitNs;
+    private boolean hasQueue;
 
     /** Since {@link #sinceNs}. */
     private long resolved;
@@ -83,11 +86,20 @@ final class LoadShedder {
         resolved += count;
     }
 
+    /** A3: the program has not run for so long, which does not count towards a queue's age. */
+    void stoodStill(long ns) {
+        if (state != State.QUEUEING) return;
+        sinceNs += ns;
+        grewNs += ns;
+        progressNs += ns;
+    }
+
     /** At each tick. */
     void review(QueueCensus queues, long nowNs) {
         requests = queues.requests;
         begunWaitNs = queues.begunWaitNs();
-        isLocal = queues.isLocal();
+        commonWaitNs = queues.commonWaitNs();
+        hasQueue = queues.hasQueue();
         if (isShedding(nowNs)) return;
         if (resolved != reviewedResolved) progressNs = nowNs;
         reviewedResolved = resolved;
@@ -96,7 +108,7 @@ final class LoadShedder {
             mostRequests = requests;
             grewNs = nowNs;
         }
-        if (queues.longestWaitNs < QUEUE_NS) {
+        if (commonWaitNs == 0) {
             if (state == State.FLOWING)
                 flowingRate = (flowingRate * PATIENCE_NS + resolved) / (PATIENCE_NS + nowNs - sinceNs);
             enter(State.FLOWING, nowNs);
@@ -112,9 +124,12 @@ final class LoadShedder {
 
     /** Whether to refuse new work that would join the lane. */
     boolean refuses(Request request, Lane lane, long nowNs) {
-        if (state == State.FLOWING) return false;
-        if (isLocal) return isFarBehind(lane, request.deadlineNs - nowNs, nowNs);
-        if (!isTooLong(lane, request.deadlineNs - nowNs, nowNs)) return false;
+        if (!hasQueue) return false;
+        long timeLeftNs = request.deadlineNs - nowNs;
+        long waitedNs = Math.max(lane.newWorkWaitNs(nowNs), lane.begunWaitNs(nowNs));
+        boolean isCommon = commonWaitNs > 0 && waitedNs <= 2 * commonWaitNs + QUEUE_NS;
+        if (!isCommon) return isFarBehind(lane, waitedNs, timeLeftNs, nowNs);
+        if (!isTooLong(lane, Math.max(waitedNs, begunWaitNs), timeLeftNs, nowNs)) return false;
         enter(State.SHEDDING, nowNs);
         return true;
     }
@@ -128,15 +143,14 @@ final class LoadShedder {
     }
 
     /** Such a shard has more often a slow machine than too much to do, and then soon catches up or loses its lead. */
-    private static boolean isFarBehind(Lane lane, long timeLeftNs, long nowNs) {
-        long waitedNs = Math.max(lane.newWorkWaitNs(nowNs), lane.begunWaitNs(nowNs));
+    private static boolean isFarBehind(Lane lane, long waitedNs, long timeLeftNs, long nowNs) {
         if (waitedNs < PATIENCE_NS) return false;
-        long expectedNs = lane.hasResumedSince(nowNs - waitedNs) ? waitedNs : Math.max(waitedNs, lane.drainNs());
-        return expectedNs > timeLeftNs / LOCAL_PARTS;
+        // The round trip that ends a stall says nothing of how fast the queue will empty.
+        boolean hasResumed = lane.hasResumedSince(nowNs - waitedNs - lane.roundTripNs());
+        return Math.max(waitedNs, hasResumed ? 0 : lane.drainNs()) > LOCAL_SHARE * timeLeftNs;
     }
 
-    private boolean isTooLong(Lane lane, long timeLeftNs, long nowNs) {
-        long waitedNs = Math.max(lane.newWorkWaitNs(nowNs), Math.max(lane.begunWaitNs(nowNs), begunWaitNs));
+    private boolean isTooLong(Lane lane, long waitedNs, long timeLeftNs, long nowNs) {
         if (waitedNs < QUEUE_NS) return false;
         // Behind the oldest there may be several times as much as has gone meanwhile.
         long expectedNs = Math.max(waitedNs, lane.drainNs());

@@ -42,6 +42,7 @@ final class SessionQueues {
     /** What keeps the request out, beside so many that wait elsewhere to be tried again; or null. */
     @Nullable
     CallFailure refusal(Request request, int parked) {
+        sessions.noteRunning();
         arrivals++;
         sessions.arrivals++;
         if (size() + parked >= MAX_QUEUED) return reached(Limit.QUEUED_REQUESTS);
@@ -96,6 +97,11 @@ final class SessionQueues {
         reads.moveTo(taken, which);
         writes.moveTo(taken, which);
         return taken;
+    }
+
+    void stoodStill(long ns) {
+        reads.stoodStill(ns, loop.now());
+        writes.stoodStill(ns, loop.now());
     }
 
     long bytes() {

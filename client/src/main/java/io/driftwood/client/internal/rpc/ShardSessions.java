@@ -73,6 +73,7 @@ public final class ShardSessions {
     private boolean ticking;
     private boolean inTurn;
     private long lookedNs;
+    private long ranNs;
 
     /** As it came when the program joined (T5). */
     byte[] fence = {};
@@ -251,8 +252,19 @@ public final class ShardSessions {
         if (session.watched) return;
         session.watched = true;
         watched.add(session);
-        if (!ticking) loop.after(TICK_NS, this::tick);
+        if (ticking) return;
         ticking = true;
+        ranNs = loop.now();
+        loop.after(TICK_NS, this::tick);
+    }
+
+    /** A3. While there are ticks, a loop that misses two has been stopped, by a pause of its JVM or by its host. */
+    void noteRunning() {
+        long gapNs = loop.now() - ranNs;
+        ranNs = loop.now();
+        if (!ticking || gapNs < 2 * MAX_TICK_NS) return;
+        shedder.stoodStill(gapNs);
+        for (int i = 0; i < watched.size(); i++) watched.get(i).queues.stoodStill(gapNs);
     }
 
     /**
@@ -261,6 +273,7 @@ public final class ShardSessions {
      */
     public void midTurn() {
         loop.readClock();
+        noteRunning();
         if (!inTurn) turnBeganNs = lookedNs = loop.now();
         inTurn = true;
         if (loop.now() - lookedNs < LONG_TURN_NS) return;
