@@ -23,7 +23,7 @@ import org.agrona.collections.Int2ObjectHashMap;
  * acknowledgement, and so batch: a reader can take their copies meanwhile (X15). A decision leaves at once,
  * since others are waiting for its locks.
  *
- * <p>N9. Where packets are dear, immutable objects are deferred, and do not wait for acknowledgements as well. Anything else
+ * <p>N9. Where packets are dear or scarce, immutable objects are deferred, and do not wait for acknowledgements as well. Anything else
  * overtakes them, and so takes along all that is unacknowledged. So does a repeat.
  */
 final class DeliverySender implements Outbox.Listener {
@@ -46,10 +46,16 @@ final class DeliverySender implements Outbox.Listener {
     /** Those with anything that the log does not show as delivered. */
     private final List<Stream> active = new ArrayList<>();
 
+    /** Those that have grown since they were last looked at, or have more to send or to log. The rest can only become late. */
+    private final List<Stream> changed = new ArrayList<>();
+
     private final Reader in = new Reader();
     private final Writer out = new Writer();
     private boolean hasNews;
     private long nextCheckNs;
+
+    /** How long an acknowledgement has lately taken, from any destination. */
+    private long usualNs;
 
     /** Positions in one queue, each at most the next: logged, acknowledged, sent. */
     private static final class Stream {
@@ -66,11 +72,17 @@ final class DeliverySender implements Outbox.Listener {
         boolean isAwaited;
 
         boolean isActive;
+        boolean isChanged;
         final Recipient recipient = new Recipient();
         /** When the oldest frame in flight left, or the one before it was acknowledged. */
         long waitingSinceNs;
 
+        /** Since when it has had an acknowledgement to log. */
         long loggedAtNs;
+
+        /** When the destination's members were last asked who leads, or that frame left. */
+        long askedNs;
+
         int resends;
 
         Stream(Outbox.Queue queue) {
@@ -110,14 +122,16 @@ final class DeliverySender implements Outbox.Listener {
         if (isDecision) stream.lastDecisionEnd = queue.end();
         if (!stream.isActive) active.add(stream);
         stream.isActive = true;
+        noteChange(stream);
         hasNews |= isDecision
                 || isWorthAFrame(stream)
                 || stream.sent == stream.acknowledged
                 || stream.sent == stream.deferredEnd;
     }
 
-    private boolean isDeferring() {
-        return routes.arePacketsDear();
+    private void noteChange(Stream stream) {
+        if (!stream.isChanged) changed.add(stream);
+        stream.isChanged = true;
     }
 
     /** @param isFilled whether it came as a {@link FilledMessage} */
@@ -129,12 +143,16 @@ final class DeliverySender implements Outbox.Listener {
         if (end <= stream.acknowledged || end > stream.queue.end()) return;
         // X15. A home can't check a blank, so any program could post an image for any object.
         if (!isFilled) copies.disbelieve(ack.destination(), end);
+        long nowNs = loop.nanoTime();
+        usualNs += (Math.min(nowNs - stream.waitingSinceNs, resendNs) - usualNs) / 64;
+        if (stream.logged == stream.acknowledged) stream.loggedAtNs = nowNs;
         stream.acknowledged = end;
         stream.sent = Math.max(stream.sent, end);
-        stream.waitingSinceNs = loop.nanoTime();
+        stream.waitingSinceNs = nowNs;
         stream.resends = 0;
         stream.isAwaited = ack.isAwaited();
         stream.recipient.answered();
+        noteChange(stream);
         hasNews = true;
     }
 
@@ -143,22 +161,38 @@ final class DeliverySender implements Outbox.Listener {
         if (active.isEmpty()) return;
         long nowNs = loop.nanoTime();
         boolean isCheckDue = nowNs - nextCheckNs >= 0;
-        if (isCheckDue) nextCheckNs = nowNs + Math.min(RIDE_NS, resendNs / 8);
-        if (hasNews || isCheckDue) {
-            hasNews = false;
-            int kept = 0;
-            for (int i = 0; i < active.size(); i++) {
-                Stream stream = active.get(i);
-                stream.passDropped();
-                if (isCheckDue) resendIfLate(stream, nowNs);
-                send(stream, nowNs);
-                logAcknowledged(stream, nowNs);
-                stream.isActive = stream.logged < stream.queue.end();
-                if (stream.isActive) active.set(kept++, stream);
-            }
-            while (active.size() > kept) active.removeLast();
-        }
+        if (isCheckDue) checkAll(nowNs);
+        else if (hasNews) advanceChanged(nowNs);
+        hasNews = false;
         alarm.ringWithin(nextCheckNs - nowNs, nowNs);
+    }
+
+    private void checkAll(long nowNs) {
+        nextCheckNs = nowNs + Math.min(RIDE_NS, resendNs / 8);
+        int kept = 0;
+        for (int i = 0; i < active.size(); i++) {
+            Stream stream = active.get(i);
+            stream.passDropped();
+            resendIfLate(stream, nowNs);
+            send(stream, nowNs);
+            logAcknowledged(stream, nowNs);
+            stream.isActive = stream.logged < stream.queue.end();
+            if (stream.isActive) active.set(kept++, stream);
+        }
+        while (active.size() > kept) active.removeLast();
+    }
+
+    private void advanceChanged(long nowNs) {
+        int kept = 0;
+        for (int i = 0; i < changed.size(); i++) {
+            Stream stream = changed.get(i);
+            stream.passDropped();
+            send(stream, nowNs);
+            logAcknowledged(stream, nowNs);
+            stream.isChanged = stream.logged < stream.acknowledged || isWorthAFrame(stream);
+            if (stream.isChanged) changed.set(kept++, stream);
+        }
+        while (changed.size() > kept) changed.removeLast();
     }
 
     /** A repeat goes into the destination's log, so it is seldom sent. Asking who leads there costs less. */
@@ -166,20 +200,25 @@ final class DeliverySender implements Outbox.Listener {
         if (stream.sent == stream.acknowledged) return;
         int destination = stream.queue.destination;
         long lateNs = nowNs - stream.waitingSinceNs;
+        // N10. Where packets are scarce, hundreds of acknowledgements are under way for longer than the usual timer.
+        long slowNs = routes.arePacketsScarce() ? usualNs : 0;
+        long patienceNs = Math.max(resendNs, 4 * slowNs);
         if (stream.recipient.hasMissed(routes, destination)) {
             stream.sent = stream.acknowledged;
-        } else if (lateNs >= resendNs << Math.min(stream.resends, 2)) {
+        } else if (lateNs >= patienceNs << Math.min(stream.resends, 2)) {
             stream.resends++;
             stream.sent = stream.acknowledged;
             routes.sendToOthers(destination, new WhoLeadsMessage().frame(out, destination));
-        } else if (lateNs >= resendNs / 2 && stream.resends < 3) {
+        } else if (lateNs >= patienceNs / 2 && stream.resends < 3 && nowNs - stream.askedNs >= slowNs) {
+            stream.askedNs = nowNs;
             routes.sendToOthers(destination, new WhoLeadsMessage().frame(out, destination));
         }
     }
 
     /** Whether nobody is waiting for anything that is yet to be sent, and none of it has been deferred before. */
     private boolean canDefer(Stream stream) {
-        if (!isDeferring() || stream.isAwaited) return false;
+        // Where packets are scarce, a frame that is not deferred waits about as long in the lines on its way.
+        if (!routes.savesPackets() || (stream.isAwaited && !routes.arePacketsScarce())) return false;
         if (stream.resends > 0 || stream.sent < stream.deferredEnd) return false;
         if (stream.queue.end() - stream.sent > MAX_DEFERRED_BYTES) return false;
         return stream.queue.hasOnlyImmutableFrom(stream.sent, in);
@@ -211,18 +250,17 @@ final class DeliverySender implements Outbox.Listener {
         if (defers) stream.deferredEnd = stream.sent;
         if (!isIdle) return;
         stream.waitingSinceNs = nowNs;
+        stream.askedNs = nowNs;
         stream.recipient.sent(routes, destination);
     }
 
     private void logAcknowledged(Stream stream, long nowNs) {
         long position = stream.acknowledged;
-        if (stream.logged == position) stream.loggedAtNs = nowNs;
         if (stream.logged == position || log.isEmpty() && nowNs - stream.loggedAtNs < RIDE_NS) return;
         Writer record = log.beginRecord(RecordKind.DELIVERED, 10, Priority.SYSTEM);
         if (record == null) return;
         record.u16(stream.queue.destination).i64(position);
         log.endRecord();
         stream.logged = position;
-        stream.loggedAtNs = nowNs;
     }
 }

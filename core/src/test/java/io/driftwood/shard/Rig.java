@@ -10,6 +10,8 @@ import io.driftwood.gc.TurnBudget;
 import io.driftwood.platform.Link;
 import io.driftwood.platform.Loop;
 import io.driftwood.platform.MemoryBudget;
+import io.driftwood.platform.Network;
+import io.driftwood.platform.PacketPrice;
 import io.driftwood.raft.Group;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.MessageType;
@@ -41,7 +43,18 @@ final class Rig implements AutoCloseable {
 
     final Wire program = new Wire();
     final Wire otherShard = new Wire();
-    private final Routes routes = new Routes(_ -> otherShard);
+    PacketPrice packetPrice = PacketPrice.CHEAP;
+    private final Routes routes = new Routes(new Network() {
+        @Override
+        public Link link(String address) {
+            return otherShard;
+        }
+
+        @Override
+        public PacketPrice packetPrice() {
+            return packetPrice;
+        }
+    });
     private final ArrayDeque<Runnable> pending = new ArrayDeque<>();
     private final SplittableRandom random = new SplittableRandom(1);
     long nowNs;
@@ -348,6 +361,13 @@ final class Rig implements AutoCloseable {
     static final class Wire implements Link {
         final ArrayDeque<byte[]> frames = new ArrayDeque<>();
         String token = "";
+        int deferred;
+
+        @Override
+        public boolean defer(Writer frame) {
+            deferred++;
+            return send(frame);
+        }
 
         @Override
         public String token() {

@@ -44,6 +44,8 @@ final class Progress {
     /** How many times as fast as the log grows it may go to a learner that a group of two voters is waiting for. */
     private static final int HURRIED_PACE = 3;
 
+    private static final int LAZY_ROUND_TRIPS = 4;
+
     private enum State {
         /** It is not known where the logs match, so one append goes at a time. */
         PROBE,
@@ -263,7 +265,7 @@ final class Progress {
         if (from >= log.lastIndex()) return false;
         long waitingBytes = log.bytes(from, log.lastIndex());
         boolean full = waitingBytes >= settings.appendBytes() || log.lastIndex() - from >= AppendMessage.MAX_ENTRIES;
-        if (!urgent && !full && !context.clock().reached(entriesSentNs + settings.lazyNs())) return false;
+        if (!urgent && !full && !context.clock().reached(entriesSentNs + lazyNs())) return false;
         if (sender.isBusy(to)) return context.clock().reached(context.nowNs() + settings.hedgeNs());
         boolean catchingUp = !isVoter() && waitingBytes > settings.appendBytes();
         if (catchingUp && !mayCatchUp()) return false;
@@ -278,6 +280,12 @@ final class Progress {
             timedNs = entriesSentNs;
         }
         return nextIndex <= log.lastIndex();
+    }
+
+    /** N8. Among many slow links, batches that are a round trip apart would be as many as the eager follower gets. */
+    private long lazyNs() {
+        long slowNs = context.savesPackets().getAsBoolean() ? LAZY_ROUND_TRIPS * roundTripNs : 0;
+        return Math.max(settings.lazyNs(), Math.min(slowNs, settings.heartbeatNs() / 2));
     }
 
     /** It stops early at an entry that is still on its way from the disk. */

@@ -8,7 +8,7 @@ public enum PacketPrice {
     /** N8: the network is not congested, but nearly every frame would be a packet, and those would take most of the loop's time. */
     DEAR,
 
-    /** N3: the network bears so few that frames go through relay groups. */
+    /** N2, N3: nearly every frame would be a packet, and the network bears so few that it has a budget of them. */
     SCARCE;
 
     private static final long SCARCE_TURN_SPACING_NS = 500_000;

@@ -9,7 +9,7 @@ import io.driftwood.wire.message.DeferredMessage;
 import io.driftwood.wire.message.UnreachableMessage;
 
 /**
- * N9: the way of the frames that nobody waits for, where packets are dear.
+ * N9: the way of the frames that nobody waits for, where packets are dear or scarce.
  *
  * <ol>
  *   <li>The sender puts one on its link to the node at which it enters the destination's relay group.
@@ -43,7 +43,7 @@ final class Deferrals {
     /** Returns false if the frame is to be sent in the usual way after all. */
     boolean take(RoutedLink route, Writer frame) {
         int self = envelopes.self();
-        if (routes.packetPrice() != PacketPrice.DEAR || frame.length() > Link.MAX_DEFERRED_BYTES) return false;
+        if (routes.packetPrice() == PacketPrice.CHEAP || frame.length() > Link.MAX_DEFERRED_BYTES) return false;
         if (self == 0 || route.node() == 0 || route.node() == self || route.direct.isSilent()) return false;
         Neighbor entry = routes.entryOf(route);
         if (entry.isSilent() || loop.nanoTime() - route.shunsRelayUntilNs < 0) return false;
@@ -60,7 +60,8 @@ final class Deferrals {
         boolean hasRoom = route != null && route.direct.queuedBytes() < MAX_QUEUED_BYTES;
         if (route != null && hasRoom)
             neighbors.defer(route.direct, new DeferredMessage(message.from(), message.to(), true, message.inner()));
-        if (route == null || !hasRoom || route.direct.isSilent())
+        // N10: the news has the sender leave its relay, so a node that has only stalled would hear from everybody.
+        if (route == null || !hasRoom || routes.hasGivenUpOn(route.direct))
             envelopes.send(sender, new UnreachableMessage(envelopes.self(), message.to()));
     }
 

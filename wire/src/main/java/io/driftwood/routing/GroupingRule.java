@@ -12,8 +12,10 @@ final class GroupingRule {
 
     private static final int PERIODS_TO_END = 8;
     private static final int MARGIN_TO_END = 2;
-    /** The rest of the budget is for answering and relaying. */
-    private static final int BUDGET_SHARE = 4;
+    /** Of its budget, what a node's own frames may take going direct. The rest is for answering and relaying. */
+    private static final double NODE_SHARE = 0.25;
+    /** A program does neither. With fewer frames than this, few would share a packet, and relays would only add theirs. */
+    private static final double PROGRAM_SHARE = 0.75;
     /** There and back, a relayed frame waits among as many links as this many groups have nodes. */
     private static final int GROUPS_WAITED_FOR = 4;
 
@@ -46,12 +48,13 @@ final class GroupingRule {
     }
 
     /** Takes what was sent in a period, and to how many nodes. */
-    void review(long frames, int nodes, long periodNs, long packetNs, long hopNs, double framesPerPacket) {
+    void review(
+            boolean isNode, long frames, int nodes, long periodNs, long packetNs, long hopNs, double framesPerPacket) {
         if (grouping != Grouping.MEASURED) return;
         double groupSize = Math.sqrt(nodes);
         busyFrames = (long) (frames / Math.max(1, groupSize));
         long costNs = isOn ? MARGIN_TO_END * packetNs : packetNs;
-        boolean isScarce = frames * costNs > periodNs / BUDGET_SHARE;
+        boolean isScarce = frames * costNs > periodNs * (isNode ? NODE_SHARE : PROGRAM_SHARE);
         boolean isQuicker = (nodes - GROUPS_WAITED_FOR * groupSize) * costNs > hopNs;
         boolean isFutile = isOn
                 ? framesPerPacket < MIN_FRAMES_PER_PACKET

@@ -21,6 +21,10 @@ final class PacketBudget {
     private static final int OVERLOAD_FACTOR = 16;
     /** So at least 1,000 packets a second. */
     private static final long MAX_QUEUEING_NS = 8_000_000;
+    /** The limit is the machine's, so its nodes share so many times what one alone would have. */
+    private static final double BUDGETS_OF_A_HOST = 1.5;
+
+    private static final int PACKETS_IN_A_SWAMPED_LINK = 4;
     /** Without a sample for this long, nothing is known and nothing waits. */
     private static final long STALE_NS = 1_000_000_000;
 
@@ -36,6 +40,8 @@ final class PacketBudget {
 
     /** Among few links a needless budget costs little, and less than the trials that would show it to be needless. */
     boolean hasManyLinks;
+
+    int nodesOnHost;
 
     /** Of the latest samples, so that one slow neighbor does not slow the links to all the others. */
     private static final class Median {
@@ -96,7 +102,18 @@ final class PacketBudget {
     private long queueingNs(long nowNs) {
         if (!isInForce(nowNs)) return 0;
         long delayNs = queueing.get();
-        return Math.max(Math.min(delayNs, LONG_QUEUEING_NS), Math.min(delayNs / OVERLOAD_FACTOR, MAX_QUEUEING_NS));
+        long aloneNs = Math.max(Math.min(delayNs, LONG_QUEUEING_NS), delayNs / OVERLOAD_FACTOR);
+        double sharing = hasManyLinks ? Math.max(1, nodesOnHost / BUDGETS_OF_A_HOST) : 1;
+        return Math.min((long) (aloneNs * sharing), MAX_QUEUEING_NS);
+    }
+
+    /**
+     * N10: the least time between packets on a link with so much queueing. Far more than on the others is the far end's own, and its
+     * budget can't shorten that, since half of its packets come in. The rest adds little to a wait that is already so long.
+     */
+    long restNs(long linkQueueingNs, long nowNs) {
+        if (!hasManyLinks || !isInForce(nowNs)) return 0;
+        return Math.max(0, linkQueueingNs - 2 * queueing.get()) / PACKETS_IN_A_SWAMPED_LINK;
     }
 
     /** How long until a packet may go. Not positive if one may now. */

@@ -1,15 +1,20 @@
 package io.driftwood.routing;
 
+import io.driftwood.platform.PacketPrice;
 import io.driftwood.wire.MessageType;
 
 /**
- * N8: how many pings a process may send to links that nothing has cast doubt on, while its packets are dear. A ping rides with other
+ * N8: how many pings a process may send to links that nothing has cast doubt on, while its packets are dear or scarce. A ping rides with other
  * frames, but its answer is often a packet, and among hundreds of links one would be due with nearly every frame.
  */
 final class PingBudget {
     private static final long GAP_NS = 10_000_000;
+    private static final long MIN_RELAY_GAP_NS = 10_000_000;
+    private static final long MAX_RELAY_GAP_NS = 100_000_000;
 
     private boolean isInForce;
+    private long relayGapNs = MIN_RELAY_GAP_NS;
+    private long loneRelayGapNs = MIN_RELAY_GAP_NS;
     private long spentNs;
 
     PingBudget(long nowNs) {
@@ -33,8 +38,17 @@ final class PingBudget {
                 || type == MessageType.DEFERRED.code();
     }
 
-    void enforce(boolean inForce) {
-        isInForce = inForce;
+    /** A relay is silent only after four round trips, so where packets are scarce it is not worth asking several times in one. */
+    void review(PacketPrice price, long roundTripNs) {
+        isInForce = price != PacketPrice.CHEAP;
+        long slowNs = price == PacketPrice.SCARCE ? Math.min(2 * roundTripNs, MAX_RELAY_GAP_NS) : 0;
+        relayGapNs = Math.max(MIN_RELAY_GAP_NS, slowNs);
+        loneRelayGapNs = Math.max(MIN_RELAY_GAP_NS, 2 * slowNs);
+    }
+
+    /** N4: the time between pings to a relay. One that has no frames to go with waits longer for some. */
+    long relayGapNs(boolean isAlone) {
+        return isAlone ? loneRelayGapNs : relayGapNs;
     }
 
     boolean take(long nowNs) {

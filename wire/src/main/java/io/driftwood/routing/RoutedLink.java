@@ -15,7 +15,6 @@ final class RoutedLink implements ForwardingLink {
     // In this period.
     int frames;
     long bytes;
-    int deferredFrames;
 
     /** The relay that its group should be entered at, or null if it should go direct. */
     @Nullable
@@ -104,7 +103,7 @@ final class RoutedLink implements ForwardingLink {
     @Override
     public boolean defer(Writer frame) {
         if (!deferrals.test(this, frame)) return send(frame);
-        deferredFrames++;
+        frames++;
         return true;
     }
 

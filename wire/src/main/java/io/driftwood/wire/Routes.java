@@ -44,6 +44,16 @@ public final class Routes {
         return network.packetPrice() == PacketPrice.DEAR;
     }
 
+    /** N2. */
+    public boolean arePacketsScarce() {
+        return network.packetPrice() == PacketPrice.SCARCE;
+    }
+
+    /** N9: whether they are either. */
+    public boolean savesPackets() {
+        return network.packetPrice() != PacketPrice.CHEAP;
+    }
+
     public ClusterMap map() {
         return map;
     }

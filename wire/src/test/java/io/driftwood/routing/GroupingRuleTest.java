@@ -29,8 +29,22 @@ class GroupingRuleTest {
         assertTrue(rule.isOn());
     }
 
+    @Test
+    void aProgramGoesDirectWhileItsFramesFitItsBudget() {
+        for (int period = 0; period < 8; period++) rule.review(false, 500, 100, 250_000_000, 250_000, 3_000_000, 1);
+        assertFalse(rule.isOn());
+        for (int period = 0; period < 2; period++) rule.review(false, 900, 100, 250_000_000, 250_000, 3_000_000, 1);
+        assertTrue(rule.isOn());
+    }
+
+    @Test
+    void aNodeKeepsMostOfItsBudgetForOthers() {
+        review(2, 500, 1);
+        assertTrue(rule.isOn());
+    }
+
     private void review(int periods, long frames, double framesPerPacket) {
         for (int period = 0; period < periods; period++)
-            rule.review(frames, 100, 250_000_000, 250_000, 3_000_000, framesPerPacket);
+            rule.review(true, frames, 100, 250_000_000, 250_000, 3_000_000, framesPerPacket);
     }
 }

@@ -1,5 +1,6 @@
 package io.driftwood.routing;
 
+import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -8,8 +9,13 @@ import io.driftwood.platform.Link;
 import io.driftwood.platform.Loop;
 import io.driftwood.platform.MemoryBudget;
 import io.driftwood.platform.Network;
+import io.driftwood.platform.PacketPrice;
+import io.driftwood.wire.ClusterMap;
+import io.driftwood.wire.ClusterMap.NodeEntry;
 import io.driftwood.wire.MessageType;
+import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.DeferredMessage;
 import io.driftwood.wire.message.PongMessage;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -20,6 +26,7 @@ import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** N2 and N4, in one node that has hundreds of links and the least budget: four packets a millisecond. */
@@ -94,6 +101,66 @@ class LinesTest implements Loop, Network {
         assertTrue(dead.isSilent());
     }
 
+    /** N10. Its round trips are 100 ms longer than its least, and the others' 4. */
+    @Test
+    void aLinkToASwampedNodeRestsBetweenItsPackets() {
+        Neighbor swamped = neighbors("swamped", 1).get(0);
+        List<Neighbor> others = neighbors("other", 20);
+        answerAfter(swamped, 1);
+        for (int i = 0; i < 40; i++) answerAfter(swamped, 101);
+        keepCongested(others, 600);
+        assertEquals(PacketPrice.SCARCE, router.packetPrice());
+        int before = ((Unanswered) swamped.link).packets;
+        keepCongested(Stream.concat(others.stream(), Stream.of(swamped)).toList(), 1000);
+        assertEquals(40, ((Unanswered) swamped.link).packets - before, 8);
+    }
+
+    @Test
+    void wherePacketsAreScarceFewLinksArePinged() {
+        List<Neighbor> links = neighbors("link", 200);
+        keepCongested(links.subList(0, 20), 600);
+        keepCongested(links.subList(20, 200), 100);
+        long pinged = links.stream().skip(20).filter(Neighbor::needsWatching).count();
+        assertEquals(10, (double) pinged, 2);
+    }
+
+    /** N10. The sender would leave its relay, as would hundreds of others. */
+    @Test
+    void aDeferredFrameForAStalledNodeIsKeptWithoutAWord() {
+        List<NodeEntry> nodes = IntStream.rangeClosed(1, 400)
+                .mapToObj(id -> new NodeEntry(id, "n" + id, "n" + id))
+                .toList();
+        router.identify(1);
+        router.update(new ClusterMap(1, 1, nodes, new int[] {1}, List.of(), 0));
+        Neighbor stalled = router.routes.to("n2").direct;
+        var sender = new Unanswered();
+        for (int i = 0; i < 10; i++) {
+            Reader mark =
+                    Reader.of(new Writer().begin(MessageType.SHARD_MARK, 2).toArray());
+            var body = new Writer();
+            new DeferredMessage(21, 2, false, mark).write(body);
+            router.receive(MessageType.DEFERRED, sender, Reader.of(body.toArray()));
+            run(100);
+        }
+        assertTrue(stalled.isSilent());
+        assertEquals(0, sender.packets);
+    }
+
+    private void answerAfter(Neighbor link, int ms) {
+        long sentNs = nowNs - 1000 * MS;
+        link.ponged(new PongMessage(link.number, sentNs, 0), new PacketBudget(nowNs), sentNs + ms * MS);
+    }
+
+    /** The routes are busy, and round trips show a queue. */
+    private void keepCongested(List<Neighbor> links, int ms) {
+        for (int i = 0; i < ms; i++) {
+            router.neighbors.budget.measured(5 * MS, MS, nowNs);
+            for (Neighbor link : links)
+                requireNonNull(router.routes.find(link.link)).send(new Writer().begin(MessageType.MARK, 0));
+            run(1);
+        }
+    }
+
     /** A link that has just had its first turn, behind so many others. */
     private Neighbor pingedAfter(int others) {
         neighbors("other", others).forEach(LinesTest::send);
@@ -153,6 +220,7 @@ class LinesTest implements Loop, Network {
     }
 
     private static final class Unanswered implements Link {
+        int packets;
         private int queuedBytes;
 
         @Override
@@ -163,6 +231,7 @@ class LinesTest implements Loop, Network {
 
         @Override
         public void flush() {
+            if (queuedBytes > 0) packets++;
             queuedBytes = 0;
         }
 

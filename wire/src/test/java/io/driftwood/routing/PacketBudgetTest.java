@@ -52,6 +52,14 @@ class PacketBudgetTest {
         assertEquals(packetUs * US, budget.packetNs(nowNs));
     }
 
+    @ParameterizedTest(name = "{0} nodes")
+    @CsvSource({"1, 4000", "2, 3000", "5, 1200", "16, 1000"})
+    void theNodesOfAHostShareOne(int nodes, int packetsPerS) {
+        budget.nodesOnHost = nodes;
+        queue(200);
+        assertEquals(packetsPerS, 1e9 / budget.packetNs(nowNs), 1);
+    }
+
     @Test
     void aFewSlowAnswersAreNoQueue() {
         calm(200);

@@ -240,7 +240,7 @@ final class MarkOutbox {
             to.isWaiting = false;
             // It is queued again when an acknowledgement comes, and its batch grows meanwhile.
             if (to.unsent.isEmpty() || to.inFlight.size() > 1) continue;
-            boolean defers = routes.arePacketsDear() && unacknowledgedBatches >= MIN_WAITING_TO_DEFER;
+            boolean defers = routes.savesPackets() && unacknowledgedBatches >= MIN_WAITING_TO_DEFER;
             shortBatchesPaidToNs += sendFirst(to, defers, nowNs) ? DEFERRED_BATCH_GAP_NS : SHORT_BATCH_GAP_NS;
         }
         return resendNs / 2;
