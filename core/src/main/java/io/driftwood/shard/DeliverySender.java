@@ -35,6 +35,9 @@ final class DeliverySender implements Outbox.Listener {
     /** An acknowledgement is not worth an entry of its own, so it waits this long for one to ride in. */
     private static final long RIDE_NS = 20_000_000;
 
+    /** N10. If many acknowledgements are late at once, the network is more likely overloaded than their leaders gone. */
+    private static final int MAX_ASKS_PER_CHECK = 2;
+
     private final int shard;
     private final HomeCopies copies;
     private final ProposalBatcher log;
@@ -53,6 +56,7 @@ final class DeliverySender implements Outbox.Listener {
     private final Writer out = new Writer();
     private boolean hasNews;
     private long nextCheckNs;
+    private int asksLeft;
 
     /** How long an acknowledgement has lately taken, from any destination. */
     private long usualNs;
@@ -144,7 +148,7 @@ final class DeliverySender implements Outbox.Listener {
         // X15. A home can't check a blank, so any program could post an image for any object.
         if (!isFilled) copies.disbelieve(ack.destination(), end);
         long nowNs = loop.nanoTime();
-        usualNs += (Math.min(nowNs - stream.waitingSinceNs, resendNs) - usualNs) / 64;
+        usualNs += (Math.min(nowNs - stream.waitingSinceNs, resendNs) - usualNs) / 16;
         if (stream.logged == stream.acknowledged) stream.loggedAtNs = nowNs;
         stream.acknowledged = end;
         stream.sent = Math.max(stream.sent, end);
@@ -169,6 +173,7 @@ final class DeliverySender implements Outbox.Listener {
 
     private void checkAll(long nowNs) {
         nextCheckNs = nowNs + Math.min(RIDE_NS, resendNs / 8);
+        asksLeft = routes.savesPackets() ? MAX_ASKS_PER_CHECK : Integer.MAX_VALUE;
         int kept = 0;
         for (int i = 0; i < active.size(); i++) {
             Stream stream = active.get(i);
@@ -210,6 +215,7 @@ final class DeliverySender implements Outbox.Listener {
             stream.sent = stream.acknowledged;
             routes.sendToOthers(destination, new WhoLeadsMessage().frame(out, destination));
         } else if (lateNs >= patienceNs / 2 && stream.resends < 3 && nowNs - stream.askedNs >= slowNs) {
+            if (asksLeft-- <= 0) return;
             stream.askedNs = nowNs;
             routes.sendToOthers(destination, new WhoLeadsMessage().frame(out, destination));
         }

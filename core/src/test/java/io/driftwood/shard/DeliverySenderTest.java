@@ -4,6 +4,9 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.platform.PacketPrice;
+import io.driftwood.wire.ClusterMap;
+import io.driftwood.wire.ClusterMap.NodeEntry;
+import io.driftwood.wire.ClusterMap.ShardEntry;
 import io.driftwood.wire.CommitWriter;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.ObjectLayout;
@@ -12,6 +15,8 @@ import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.DeliverAckMessage;
 import io.driftwood.wire.message.DeliverMessage;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -55,6 +60,23 @@ class DeliverySenderTest {
         assertEquals(2, rig.otherShard.frames.size());
     }
 
+    /** N10. Each question is a packet to a node that is seldom sent one, and so is its answer. */
+    @Test
+    void whenManyAreLateOnlyAFewAreAskedWhoLeads() {
+        rig.packetPrice = PacketPrice.SCARCE;
+        int[] nodes = {1, 2};
+        List<NodeEntry> entries = List.of(new NodeEntry(1, "a:1", "a"), new NodeEntry(2, "b:1", "b"));
+        List<ShardEntry> shards = IntStream.rangeClosed(1, 41)
+                .mapToObj(id -> new ShardEntry(id, nodes, true, 1 << 30))
+                .toList();
+        rig.context.routes().update(new ClusterMap(1, 2, entries, nodes, shards, Rig.SHARD));
+        for (int shard = 2; shard <= 41; shard++) post(shard);
+        rig.otherShard.frames.clear();
+        pass(140);
+        assertEquals(6, rig.otherShard.frames.size());
+        for (byte[] frame : rig.otherShard.frames) assertEquals(MessageType.WHO_LEADS.code(), frame[0]);
+    }
+
     /** The destination says that its readers have been waiting. */
     private void deliverIn(int ms) {
         post();
@@ -69,11 +91,13 @@ class DeliverySenderTest {
     }
 
     private void post() {
+        post(Rig.OTHER_SHARD);
+    }
+
+    private void post(int shard) {
         Writer request = CommitRequests.commit();
         CommitWriter.beginPuts(request);
-        CommitWriter.put(request, Refs.of(Rig.OTHER_SHARD, ++posted, 1))
-                .i64(HEADER)
-                .i64(0);
+        CommitWriter.put(request, Refs.of(shard, ++posted, 1)).i64(HEADER).i64(0);
         rig.results(request);
     }
 
