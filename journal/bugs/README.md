@@ -769,6 +769,6 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [view-server-follows-salvage](view-server-follows-salvage.md) | a view server that ran through a salvage gave the new cluster's views for the old one's | fixed |
 | [python-twin-element-loses-newer-data](python-twin-element-loses-newer-data.md) | one changed element accounted for every other with the same newer data | fixed |
 | [python-nested-undoes-clearing](python-nested-undoes-clearing.md) | a nested instance that Python had read undid a change to false or zero | fixed |
-| [java-read-record-undoes-newer-write](java-read-record-undoes-newer-write.md) | a record that an older Java program has read overwrites a component that it lacks | **open** |
+| [java-read-record-undoes-newer-write](java-read-record-undoes-newer-write.md) | a record that an older Java program has read overwrites a component that it lacks | fixed |
 | [repeated-commands-keep-founding-shut](repeated-commands-keep-founding-shut.md) | a salvaged cluster did not open while an operator's commands kept coming | fixed |
 | [plain-putall-fights-itself](plain-putall-fights-itself.md) | one `putAll` of new keys was refused as an overload | fixed |

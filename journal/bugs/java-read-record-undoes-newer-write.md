@@ -1,24 +1,39 @@
 # java-read-record-undoes-newer-write: a record that an older Java program has read overwrites a component that it lacks
 
-**Status.** Open. Release 0.2.0 has it too.
+**Status.** Fixed in 0.3.0. Release 0.2.0 has it.
 
 **Found by** an independent check.
 
-**How it shows.** A newer program stores a `hazard`. An older one reads the order. The newer changes the hazard. The older stores the very order again, or a new one with the very cargo that it read,
-and the first hazard is back, with no error. With no race, a record that was read elsewhere replaces the newer data of the one whose place it takes. The manual promises a refusal.
+**How it showed.** A newer program stored a `hazard`. An older one read the order. The newer changed the hazard. The older stored the very order again, or a new one with the very cargo that it had read,
+and the first hazard was back, with no error.
 
-**Cause.** `Components.mergeWithMore` and `RecordLayout.coversAddedFields` refuse a record that was read only if it lacks a component that the replaced value has. Where both have it, the carried value wins.
-[moved-record-inherits](moved-record-inherits.md) chose that, so that two records can change places.
+**Cause.** A record that was read was refused only if it lacked a component that the replaced value had. Where both had it, the carried value won. [moved-record-inherits](moved-record-inherits.md) chose that,
+so that two records can change places. A flat record's `put` did not even read the old value.
 
-**Tried.** To refuse wherever the replaced value has other newer data, as Python does. It was built, and refused moves that work in 0.2.0: `twoRecordsThatChangePlacesEachKeepTheirOwnAddedFieldsThoughOneIsZero`
-and `everyWayToReplaceAValueTellsARecordThatWasReadFromAnEqualOne` failed in `InheritanceTest`, and two tests of moves in `OlderWritersTest`. By its values alone, half of a swap is just like a stale put.
+**Fix.** By its values alone, half of a swap is just like a stale put, so the client goes by places. `Placing` has the rules.
 
-**Thought through, and not built.**
+- A record that is stored with more than its class has remembers its object, its entry (map and key, or list and index), and its path inside the value. A collection's handles remember their entry too.
+- Put back there, it is merged as a constructed one is, so what is stored now stays, even if it has been cleared. Elements that look alike go by the order in which they were read, or are refused.
+- That alone breaks an undo: after `put(k, b)`, `put(k, a)` would give `a` the newer data of `b`. So the client notes where it has put something else, once that has committed. Only the readings of a place keep its notes,
+  so nothing depends on when the JVM collects.
+- A record that was read by a handle has only part of a place. If the handle came from the same entry, it is put back over a lookalike, and otherwise refused, since the handle may have been read after it left.
+  If it came from a root or a field, it is refused over a lookalike, or by `createInPlaceOf`. All of these only where the newer data differs.
 
-- To allow the write if the program has also read what it replaces. `Origins` holds records weakly, so a swap would fail or not by when the JVM collects. And `update` reads the latest value, even if its function returns a stale one.
-- To remember where each record was read, and refuse there if the newer data has changed. That is the likeliest fix for the race, and leaves swaps alone. A `put` makes a new object, so the place must be a map and key,
-  a list and index, or an object and field, and every read of a collection must pass it down to nested records. It would not refuse a record from elsewhere. There was no time to build and test it.
+Python had two of the same faults. An instance that was read by a handle filled a component that had been cleared, and an undo took the other value's components. Both are now refused, as Python refuses any move over other data.
 
-**Until then,** read and put back in one transaction, or store a record that is newly constructed at every depth, which inherits.
+**What it does not do.** A record from another key, index, object or message replaces a value whole, with its own newer data. That is a swap's half, and the check's third case, a cargo that is copied from another order.
+The manual now says so. The same goes for one that was read by a root's or a field's handle, whose object has since been replaced by one that also looks different to the older program, unless `createInPlaceOf` is given the very record.
+To tell that from a move, every handle that is decoded would have to remember its holder, which every read would pay for. A record that was read with nothing more has no place, and is refused as before.
 
-**Test.** `InheritanceTest.aRecordThatIsPutBackDoesNotUndoWhatANewerProgramHasWrittenSince`, which is expected to fail.
+**Tried, or thought through.**
+
+- To refuse wherever the replaced value has other newer data. It was built, and refused moves that work in 0.2.0: two tests each in `InheritanceTest` and `OlderWritersTest`.
+- To allow the write if the program has also read what it replaces. Records are held weakly, so a swap would fail or not by when the JVM collects. And `update` reads the latest value, even if its function returns a stale one.
+- To note a move when it is made, and not at the commit. A second attempt at an undo would then find its record at home, and keep the other's data.
+- To keep what is stored whenever the two look alike, with no places. Two prices of five, in different currencies, could not be swapped.
+
+**Tests.** `PutBackTest`, and `InheritanceTest.aRecordThatIsPutBackDoesNotUndoWhatANewerProgramHasWrittenSince`, which had expected a refusal and now expects the newer value. The model of `TwoVersionsFuzzTest` has places, in `ModelPlaces`.
+In Python, `test_one_that_was_read_by_a_handle_does_not_undo_a_clearing` and `test_an_undo_does_not_take_what_the_other_had`.
+
+**Cost.** Counted, not timed. A read or a write of a collection's entry makes one or two more objects of about 32 bytes. A record with nested ones makes three, and is walked once more. Reading a flat record by its handle makes none.
+Only a record with newer data takes more weak references, up to three. Its `put` now reads the old value, in a transaction, where a flat one took a single batch.

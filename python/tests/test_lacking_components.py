@@ -85,6 +85,37 @@ def test_what_it_carries_replaces_no_other_data(new_map: NewMap, scope: Scope) -
             jobs.put(scope, key, value)
 
 
+def test_one_that_was_read_by_a_handle_does_not_undo_a_clearing(new_map: NewMap, scope: Scope) -> None:
+    jobs = new_map("jobs", Job)
+    bare = scope.create(whole_job(scope))
+    jobs.put(scope, "a", bare)
+    found = [scope.get(jobs.handle(scope, "a"), Job), *scope.get_all([next(jobs.scan(scope)).handle], Job)]
+    jobs.put(scope, "a", {"holds": []})
+    for job in (*found, scope.get(bare, Job)):
+        job.order = "changed"
+        with pytest.raises(driftwood.WrongTypeError, match="newer data"):
+            jobs.put(scope, "a", job)
+    job = scope.get(jobs.handle(scope, "a"), Job)
+    job.order = "changed"
+    jobs.put(scope, "a", job)
+    assert scope.get(jobs.handle(scope, "a")).items() >= {"order": "changed", "holds": []}.items()
+    with pytest.raises(driftwood.WrongTypeError, match="newer data"):
+        jobs.put(scope, "a", found[0])
+
+
+@pytest.mark.parametrize("by_handle", [False, True])
+def test_an_undo_does_not_take_what_the_other_had(new_map: NewMap, scope: Scope, by_handle: bool) -> None:
+    jobs = new_map("jobs", make_dataclass("Job", [("order", str)]))
+    jobs.put_all(scope, {"a": {"order": "LF-1"}, "b": {"order": "LF-2", "holds": ["explosive"]}})
+    job = jobs.get(scope, "a")
+    jobs.put(scope, "a", jobs.handle(scope, "b") if by_handle else jobs.get(scope, "b"))
+    with pytest.raises(driftwood.WrongTypeError, match="newer data"):
+        jobs.put(scope, "a", job)
+    jobs.remove(scope, "a")
+    jobs.put(scope, "a", job)
+    assert scope.get(jobs.handle(scope, "a")).items() >= {"order": "LF-1", "holds": []}.items()
+
+
 def test_changed_elements_keep_their_own_unless_others_have_changed_them(scope: Scope) -> None:
     older = make_dataclass("Vessel", [("legs", list[Leg])])
     vessel = scope.create({"@type": "Vessel", "legs": [{"to": "Hull", "hours": hours} for hours in (1, 2, 3)]})

@@ -20,6 +20,9 @@ Reader = Callable[[Any], Any]
 
 ListReader = Callable[[list[Any]], list[Any]]
 
+_WHOLE = (str, int, bool)
+"""What is the same in JSON whether it is read or written."""
+
 
 class Readers:
     """Those of one heap or view. They change the JSON that they are given."""
@@ -71,11 +74,14 @@ class Readers:
         def as_in_dict(rest: dict[str, Any]) -> Any:
             return self._alike(name, dict)([copy.deepcopy(rest)])[0]
 
+        named = list(plan.components.values())
+
         def remembering(records: list[Any]) -> list[Any]:
+            shown = [{key: each[key] for key in named if type(each.get(key)) in _WHOLE} for each in records]
             instances = construct(convert(records))
-            for instance, members in zip(instances, records, strict=True):
+            for instance, members, plain in zip(instances, records, shown, strict=True):
                 rest = {each: members[each] for each in plan.lacking if each in members}
-                lacking.put(instance, Rest(rest, as_in_dict))
+                lacking.put(instance, Rest(rest, as_in_dict, plain))
             return instances
 
         return remembering

@@ -17,7 +17,6 @@ import io.driftwood.client.typed.Retired;
 import io.driftwood.client.typed.Schema;
 import io.driftwood.client.typed.TypedScope;
 import io.driftwood.client.typed.TypedTransaction;
-import io.driftwood.testing.KnownBug;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.LinkedHashSet;
@@ -32,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
-/** A record that was read is stored with just what it was read with, and only one that was constructed inherits. */
+/** A record that was read elsewhere is stored with just what it was read with, and only one that was constructed inherits. */
 @WithDriftwood
 class InheritanceTest {
     @HeapName("Fare")
@@ -127,14 +126,14 @@ class InheritanceTest {
     }
 
     @Test
-    @KnownBug("java-read-record-undoes-newer-write")
     void aRecordThatIsPutBackDoesNotUndoWhatANewerProgramHasWrittenSince() {
         try (var map = HeapMap.create(newer, String.class, NewFare.class);
                 var oldMap = HeapMap.open(older, map.ref(), String.class, OldFare.class)) {
             map.put(now, "k", ANN);
             OldFare read = requireNonNull(oldMap.get(old, "k"));
             map.put(now, "k", new NewFare("Ann", 700));
-            assertThrows(WrongTypeException.class, () -> oldMap.put(old, "k", read));
+            oldMap.put(old, "k", read);
+            assertEquals(new NewFare("Ann", 700), map.get(now, "k"));
         }
     }
 

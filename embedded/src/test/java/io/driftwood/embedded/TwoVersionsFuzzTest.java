@@ -18,6 +18,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -52,11 +53,13 @@ class TwoVersionsFuzzTest {
                 Schema.declare(heap, TwoVersions.Old.TYPES.toArray(Class<?>[]::new));
                 Schema.declare(heap, TwoVersions.MiddlePart.class);
             }
+            AtomicInteger putBack = new AtomicInteger();
             List<Callable<Integer>> runs = LongStream.range(0, SEEDS)
                     .<Callable<Integer>>mapToObj(seed -> () -> {
                         try (TwoVersionsRun run =
                                 new TwoVersionsRun(heap, 2 * seed + (isNewerFirst ? 1 : 0), isNewerFirst)) {
                             run.run(STEPS);
+                            putBack.addAndGet(run.model.places.putBack);
                             return run.refusals;
                         }
                     })
@@ -64,6 +67,7 @@ class TwoVersionsFuzzTest {
             int refusals = 0;
             for (Future<Integer> run : threads.invokeAll(runs)) refusals += run.get();
             assertTrue(refusals > 0 && refusals < SEEDS * STEPS / 5, refusals + " steps were refused");
+            assertTrue(putBack.get() > SEEDS, "only " + putBack + " records were put back where they were read");
         }
     }
 

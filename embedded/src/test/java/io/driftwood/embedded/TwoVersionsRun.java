@@ -63,7 +63,7 @@ final class TwoVersionsRun implements AutoCloseable {
     private final VersionedProgram newer;
     private final List<Ref> channels;
     private final RandomRecords values;
-    private final VersionModel model = new VersionModel();
+    final VersionModel model;
     private Map<Cell, Stored> committed = new HashMap<>();
     private Map<Cell, Stored> cells = new HashMap<>();
     private final StringBuilder story = new StringBuilder();
@@ -75,6 +75,7 @@ final class TwoVersionsRun implements AutoCloseable {
         this.heap = heap;
         this.seed = seed;
         this.isNewerFirst = isNewerFirst;
+        model = new VersionModel(isNewerFirst);
         raw = heap.scope(PATIENCE);
         VersionedProgram first = new VersionedProgram(heap, raw, "seed-" + seed, isNewerFirst);
         VersionedProgram second = new VersionedProgram(heap, raw, "seed-" + seed, !isNewerFirst);
@@ -118,9 +119,11 @@ final class TwoVersionsRun implements AutoCloseable {
             assertFalse(model.mustRefuse, "it should have been refused");
             committed = cells;
             values.committed();
+            model.places.commit();
         } catch (WrongTypeException refusal) {
             if (!model.mayRefuse) throw refusal;
             cells = committed;
+            model.places.beginAttempt();
             refusals++;
         }
         for (Home home : List.of(Home.MAP, Home.LIST)) new Call(newer, newer.scope, new Cell(home, kind, 0)).scan();
@@ -134,6 +137,7 @@ final class TwoVersionsRun implements AutoCloseable {
         story.setLength(0);
         received.clear();
         values.beginAttempt();
+        model.places.beginAttempt();
         Cell cell = anyCell(kind);
         for (int i = 0; i < calls && !model.mustRefuse; i++) {
             if (random.nextBoolean()) cell = anyCell(kind);
@@ -195,10 +199,16 @@ final class TwoVersionsRun implements AutoCloseable {
         }
 
         private @Nullable Object read(@Nullable Stored source, Supplier<@Nullable Object> call) {
+            return read(cell, source, call);
+        }
+
+        private @Nullable Object read(Cell at, @Nullable Stored source, Supplier<@Nullable Object> call) {
             if (!isReadable(source, type)) model.expectRefusal();
             Object value = call.get();
             assertEquals(view(source, type), value);
-            model.noteRead(value, source, false, values::noteRead);
+            model.places.beginRead(false);
+            // A message is nowhere that a record can be put back.
+            model.noteRead(value, source, List.of(isMap || at.home == Home.LIST ? at : new Object()), values::noteRead);
             return value;
         }
 
@@ -210,7 +220,7 @@ final class TwoVersionsRun implements AutoCloseable {
         private Record next(@Nullable Object like, @Nullable Stored replaced) {
             Object record = values.record(type, like, false);
             story.append("\n  stores ").append(record);
-            cells.put(cell, model.newObject(record, type, replaced));
+            cells.put(cell, model.newObject(record, type, replaced, List.of(cell)));
             // An index keeps the type of keys that it was built with.
             if (isMap
                     && !isNewerFirst
@@ -219,18 +229,30 @@ final class TwoVersionsRun implements AutoCloseable {
             return (Record) record;
         }
 
+        private Record nextInEntry(@Nullable Object like) {
+            Record record = next(like, stored);
+            if (stored == null) model.places.noteReplaced(List.of(cell), record);
+            return record;
+        }
+
+        private Record nextApart() {
+            model.places.noteReplaced(List.of(cell), null);
+            return next(guess(), null);
+        }
+
         private Handle<Object> handle() {
             return requireNonNull(isMap ? map.handle(context, cell.key) : list.handle(context, cell.key));
         }
 
         private void remove() {
             cells.remove(cell);
+            model.places.noteReplaced(List.of(cell), null);
             if (isMap) map.remove(context, cell.key);
             else list.set(context, cell.key, null);
         }
 
         private void put() {
-            Object record = next(guess(), stored);
+            Object record = nextInEntry(guess());
             switch (random.nextInt(context instanceof TypedScope ? 4 : 3)) {
                 case 0 -> map.put(context, cell.key, record);
                 case 1 -> heap.await(map.putAsync(context, cell.key, record));
@@ -241,15 +263,14 @@ final class TwoVersionsRun implements AutoCloseable {
 
         private void update() {
             if (!isReadable(stored, type)) model.expectRefusal();
-            if (isMap) map.update(context, cell.key, was -> next(read(stored, () -> was), stored));
-            else list.update(context, cell.key, was -> next(read(stored, () -> was), stored));
+            if (isMap) map.update(context, cell.key, was -> nextInEntry(read(stored, () -> was)));
+            else list.update(context, cell.key, was -> nextInEntry(read(stored, () -> was)));
         }
 
         private void storeObject() {
             Handle<?> made;
-            if (!(context instanceof TypedTransaction tx))
-                made = program.scope.allocate(Record.class, next(guess(), null));
-            else if (stored == null || random.nextBoolean()) made = tx.create(next(guess(), null));
+            if (!(context instanceof TypedTransaction tx)) made = program.scope.allocate(Record.class, nextApart());
+            else if (stored == null || random.nextBoolean()) made = tx.create(nextApart());
             else made = tx.createInPlaceOf(handle(), next(guess(), stored));
             if (isMap) map.put(context, cell.key, made.as(type));
             else list.set(context, cell.key, made.as(type));
@@ -268,12 +289,17 @@ final class TwoVersionsRun implements AutoCloseable {
                 if (!isReadable) model.expectRefusal();
                 Object read = tx.get(handle(), field);
                 assertEquals(like, read);
-                model.noteRead(read, old, true, values::noteRead);
+                model.places.beginRead(true);
+                model.noteRead(read, old, List.of(cell, part.getName()), values::noteRead);
                 like = read;
             }
             Object value = values.value(part.getGenericType(), like);
             story.append("\n  sets %s to %s".formatted(field, value));
-            cells.put(cell, object.with(part.getName(), model.write(value, part.getGenericType(), old)));
+            cells.put(
+                    cell,
+                    object.with(
+                            part.getName(),
+                            model.write(value, part.getGenericType(), old, List.of(cell, part.getName()))));
             if (isMap && random.nextBoolean()) map.set(context, cell.key, field, value);
             else if (context instanceof TypedTransaction tx) tx.set(handle(), field, value);
             else program.scope.set(handle(), field, value);
@@ -309,7 +335,7 @@ final class TwoVersionsRun implements AutoCloseable {
                     isMap ? map.stream(context) : list.stream(context);
             entries.forEach(entry -> found.put(entry.key().intValue(), entry.value()));
             assertEquals(expected.keySet(), found.keySet());
-            found.forEach((key, value) -> read(expected.get(key), () -> value));
+            found.forEach((key, value) -> read(new Cell(cell.home, cell.kind, key), expected.get(key), () -> value));
             if (isMap && program.isIndexed(cell.kind)) for (var search : program.searches) compare(search, found);
         }
 

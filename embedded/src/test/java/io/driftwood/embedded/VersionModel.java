@@ -1,6 +1,7 @@
 package io.driftwood.embedded;
 
-import static java.util.Objects.requireNonNull;
+import static io.driftwood.embedded.ModelPlaces.NOWHERE;
+import static io.driftwood.embedded.ModelPlaces.inside;
 
 import io.driftwood.client.typed.Declaration;
 import io.driftwood.client.typed.HeapName;
@@ -41,11 +42,17 @@ final class VersionModel {
     static final class Unreadable extends RuntimeException {}
 
     private final IdentityHashMap<Object, Stored> readFrom = new IdentityHashMap<>();
+    final ModelPlaces places = new ModelPlaces();
+    private final boolean isNewerFirst;
 
     /** Of the calls since these were cleared. The manual does not say whether a zero or a number's last digits are worth a refusal. */
     boolean mayRefuse;
 
     boolean mustRefuse;
+
+    VersionModel(boolean isNewerFirst) {
+        this.isNewerFirst = isNewerFirst;
+    }
 
     void expectRefusal() {
         mayRefuse = true;
@@ -104,79 +111,157 @@ final class VersionModel {
         return isReadable(stored, type) && Objects.equals(view(stored, type), value);
     }
 
-    /** Notes where each record of a value was read from, and shows it with whether it is nested. */
-    void noteRead(@Nullable Object value, @Nullable Object stored, boolean isNested, BiConsumer<Object, Boolean> each) {
-        if (value instanceof Optional<?> optional) noteRead(optional.orElse(null), stored, true, each);
+    /**
+     * Notes where each record of a value was read from, and shows it with whether it is nested.
+     *
+     * @param at see {@link ModelPlaces}
+     */
+    void noteRead(@Nullable Object value, @Nullable Object stored, List<?> at, BiConsumer<Object, Boolean> each) {
+        if (value instanceof Optional<?> optional) noteRead(optional.orElse(null), stored, at, each);
         if (value instanceof Map<?, ?> map && stored instanceof Map<?, ?> from)
-            map.forEach((key, element) -> noteRead(element, from.get(key), true, each));
+            map.forEach((key, element) -> noteRead(element, from.get(key), inside(at, key), each));
         if (value instanceof Collection<?> all && stored instanceof List<?> from)
             for (Object element : all)
                 for (Object source : from)
                     if (element instanceof Record && readsAs(source, element.getClass(), element))
-                        noteRead(element, source, true, each);
+                        noteRead(element, source, inside(at, element), each);
         if (value instanceof Record && stored instanceof Stored from) {
+            boolean isNested = at.size() != 1;
             readFrom.put(value, from);
+            if (isNested
+                    ? hasMore(from, value.getClass())
+                    : isLonger(from, value.getClass()) || hasMoreInside(from, value.getClass()))
+                places.noteRead(value, at);
             each.accept(value, isNested);
-            for (RecordComponent part : value.getClass().getRecordComponents())
-                noteRead(componentOf(part, value), from.components.get(Declaration.nameOf(part)), true, each);
+            for (RecordComponent part : value.getClass().getRecordComponents()) {
+                String name = Declaration.nameOf(part);
+                noteRead(componentOf(part, value), from.components.get(name), inside(at, name), each);
+            }
         }
     }
 
+    /** Whether an object has fields that the record lacks, even empty ones. */
+    private boolean isLonger(Stored object, Class<?> record) {
+        boolean hasGrown =
+                record.getEnclosingClass() == TwoVersions.Old.class && record != TwoVersions.Old.Sailed.class;
+        return hasGrown && (isNewerFirst || !unknownIn(object, record).isEmpty());
+    }
+
+    /** Whether a nested value has anything that the program's type has no place for. */
+    private static boolean hasMore(@Nullable Object stored, Type type) {
+        if (stored == null) return false;
+        if (rawOf(type) == Optional.class) return hasMore(stored, contentOf(type));
+        if (stored instanceof Map<?, ?> map) return hasMore(new ArrayList<>(map.values()), type);
+        if (stored instanceof List<?> all) return all.stream().anyMatch(each -> hasMore(each, contentOf(type)));
+        if (stored instanceof Double number) return type == float.class && (double) number.floatValue() != number;
+        if (!(stored instanceof Stored record)) return false;
+        return recordOf(rawOf(type), record)
+                .map(known -> !unknownIn(record, known).isEmpty() || hasMoreInside(record, known))
+                .orElse(true);
+    }
+
+    private static boolean hasMoreInside(Stored stored, Class<?> record) {
+        return Stream.of(record.getRecordComponents())
+                .anyMatch(part -> hasMore(stored.components.get(Declaration.nameOf(part)), part.getGenericType()));
+    }
+
     /** A new object or message, perhaps in the place of an old one. */
-    Stored newObject(Object record, Class<?> type, @Nullable Stored old) {
-        Stored made = (Stored) requireNonNull(write(record, type, old));
-        return unknownIn(made, record.getClass()).containsKey(TwoVersions.RETIRED)
-                ? made.with(TwoVersions.RETIRED, 0L)
-                : made;
+    Stored newObject(Object record, Class<?> type, @Nullable Stored old, List<?> at) {
+        ModelPlaces.Way way = old == null ? ModelPlaces.Way.MOVED : places.wayOf(record, at);
+        Stored made = writeRecord(record, type, old, old == null ? NOWHERE : at, way);
+        Map<String, @Nullable Object> unknown = unknownIn(made, record.getClass());
+        if (unknown.containsKey(TwoVersions.RETIRED)) return made.with(TwoVersions.RETIRED, 0L);
+        // Added fields that are all empty are left out, unless the object is made over the old one.
+        boolean isOverOld = old != null
+                && old.type.equals(made.type)
+                && (way == ModelPlaces.Way.PUT_BACK
+                        || (!readFrom.containsKey(record) && hasMoreInside(old, record.getClass())));
+        boolean areEmpty = unknown.entrySet().stream()
+                .allMatch(each -> each.getKey().equals("note") ? "".equals(each.getValue()) : isEmpty(each.getValue()));
+        if (areEmpty && !isOverOld) made.components.keySet().removeAll(unknown.keySet());
+        return made;
     }
 
     /** What is stored once a value has replaced another. No two elements of a collection of records may look alike. */
     @Nullable
-    Object write(@Nullable Object value, Type type, @Nullable Object old) {
-        if (value instanceof Optional<?> optional) return write(optional.orElse(null), contentOf(type), old);
-        if (value instanceof Record) return writeRecord(value, rawOf(type), (Stored) old);
+    Object write(@Nullable Object value, Type type, @Nullable Object old, List<?> at) {
+        if (value instanceof Optional<?> optional) return write(optional.orElse(null), contentOf(type), old, at);
+        if (value instanceof Record) return writeRecord(value, rawOf(type), (Stored) old, at, places.wayOf(value, at));
         if (value instanceof Collection<?> all)
-            return writeElements(all, contentOf(type), old == null ? List.of() : (List<?>) old);
+            return writeElements(all, contentOf(type), old == null ? List.of() : (List<?>) old, at);
         if (value instanceof Map<?, ?> map)
-            return writeEntries(map, contentOf(type), old == null ? Map.of() : (Map<?, ?>) old);
+            return writeEntries(map, contentOf(type), old == null ? Map.of() : (Map<?, ?>) old, at);
         if (value instanceof Float number) return readsAs(old, type, number) ? old : (Object) number.doubleValue();
         if (value instanceof Integer number) return number.longValue();
         return value instanceof Enum<?> constant ? nameOf(constant) : value;
     }
 
-    private Stored writeRecord(Object record, Class<?> type, @Nullable Stored replaced) {
+    private Stored writeRecord(
+            Object record, Class<?> type, @Nullable Stored replaced, List<?> at, ModelPlaces.Way way) {
         String name = Declaration.nameOf(record.getClass());
         Stored old = replaced != null && replaced.type.equals(name) ? replaced : new Stored(name, Map.of());
         if (old != replaced) refuseToLose(replaced, type);
         Stored source = readFrom.get(record);
+        if (source != null && way == ModelPlaces.Way.PUT_BACK && (old == replaced || at.size() > 1))
+            return putBack(record, source, old, at);
+        List<?> within = at;
         if (source != null) {
+            mayRefuse |= way == ModelPlaces.Way.UNSURE && readsAs(old, type, record) && !old.equals(source);
             refuseToWipe(old, source, type);
             old = source;
+            within = NOWHERE;
         }
         Map<String, @Nullable Object> components = unknownIn(old, record.getClass());
         if (!readsAs(old, type, record)) components.remove(TwoVersions.RETIRED);
         for (RecordComponent part : record.getClass().getRecordComponents()) {
             String inHeap = Declaration.nameOf(part);
-            components.put(inHeap, write(componentOf(part, record), part.getGenericType(), old.components.get(inHeap)));
+            components.put(
+                    inHeap,
+                    write(
+                            componentOf(part, record),
+                            part.getGenericType(),
+                            old.components.get(inHeap),
+                            inside(within, inHeap)));
         }
         return new Stored(name, components);
     }
 
-    private List<?> writeElements(Collection<?> elements, Type type, List<?> old) {
+    /** What is stored there stays. What it was read with fills in only where nothing more is. */
+    private Stored putBack(Object record, Stored source, Stored old, List<?> at) {
+        Class<?> type = record.getClass();
+        boolean isObject = at.size() == 1;
+        mayRefuse |= places.wasReadByHandle(record) && !readsAs(old, type, record);
+        Map<String, @Nullable Object> components = unknownIn(old, type);
+        if (!isObject && !hasMore(old, type)) components = unknownIn(source, type);
+        else if (!isObject && components.isEmpty() && type.getEnclosingClass() == TwoVersions.Old.class)
+            components = unknownIn(source, type);
+        for (RecordComponent part : type.getRecordComponents()) {
+            String name = Declaration.nameOf(part);
+            Object was = old.components.get(name);
+            Object value = componentOf(part, record);
+            Object merged = write(value, part.getGenericType(), was, inside(at, name));
+            if (!hasMore(was, part.getGenericType()))
+                merged = write(value, part.getGenericType(), source.components.get(name), NOWHERE);
+            components.put(name, merged);
+        }
+        return new Stored(source.type, components);
+    }
+
+    private List<?> writeElements(Collection<?> elements, Type type, List<?> old, List<?> at) {
         List<@Nullable Object> dropped = new ArrayList<>(old);
         List<@Nullable Object> stored = new ArrayList<>();
         for (Object element : elements) {
             int same = 0;
             while (same < dropped.size() && !readsAs(dropped.get(same), type, element)) same++;
-            stored.add(write(element, type, same < dropped.size() ? dropped.remove(same) : null));
+            stored.add(write(element, type, same < dropped.size() ? dropped.remove(same) : null, inside(at, element)));
         }
         if (stored.size() > old.size() - dropped.size()) for (Object each : dropped) refuseToLose(each, type);
         return stored;
     }
 
-    private Map<?, ?> writeEntries(Map<?, ?> entries, Type type, Map<?, ?> old) {
+    private Map<?, ?> writeEntries(Map<?, ?> entries, Type type, Map<?, ?> old, List<?> at) {
         Map<Object, @Nullable Object> stored = new LinkedHashMap<>();
-        entries.forEach((key, value) -> stored.put(key, write(value, type, old.get(key))));
+        entries.forEach((key, value) -> stored.put(key, write(value, type, old.get(key), inside(at, key))));
         if (!old.keySet().containsAll(stored.keySet()))
             for (Object key : old.keySet()) if (!stored.containsKey(key)) refuseToLose(old.get(key), type);
         return stored;
@@ -190,8 +275,8 @@ final class VersionModel {
         else if (type == float.class) mayRefuse |= readsAs(replaced, type, view(read, type));
         else if (read instanceof List || read instanceof Map) {
             Object value = view(read, type);
-            noteRead(value, read, true, (record, isNested) -> {});
-            write(value, type, replaced);
+            noteRead(value, read, NOWHERE, (record, isNested) -> {});
+            write(value, type, replaced, NOWHERE);
         }
     }
 

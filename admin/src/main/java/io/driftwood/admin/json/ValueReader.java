@@ -37,7 +37,8 @@ public record ValueReader(KnownTypes known, boolean isWidened, boolean marksByte
 
     private static final String CARRIED = "@carried";
     private static final String PUT_BACK = "@putBack";
-    private static final Set<String> MARKS = Set.of(Json.TYPE, KNOWS, CARRIED, PUT_BACK);
+    private static final String READ_AS = "@readAs";
+    private static final Set<String> MARKS = Set.of(Json.TYPE, KNOWS, CARRIED, PUT_BACK, READ_AS);
 
     private static final int MAX_SHOWN_CHARS = 60;
 
@@ -149,9 +150,22 @@ public record ValueReader(KnownTypes known, boolean isWidened, boolean marksByte
         PlainRecord record(String place, @Nullable Object json) {
             if (!(json instanceof Map<?, ?> members)) throw Mistake.expected("an object", json);
             Declared record = members.containsKey(Json.TYPE) ? named(place, members.get(Json.TYPE)) : only(place);
+            Set<String> carried = carriedIn(members);
+            List<@Nullable Object> values = valuesIn(record, members, carried);
+            var naming = new Naming(
+                    members.containsKey(Json.TYPE),
+                    knownIn(members.get(KNOWS)),
+                    carried,
+                    members.containsKey(PUT_BACK),
+                    members.get(READ_AS) instanceof Map<?, ?> asRead
+                            ? valuesIn(record, asRead, asRead.keySet())
+                            : null);
+            return new PlainRecord(types, record, naming, values);
+        }
+
+        private List<@Nullable Object> valuesIn(Declared record, Map<?, ?> members, Set<?> carried) {
             List<@Nullable Object> values =
                     new ArrayList<>(Collections.nCopies(record.types().size(), PlainRecord.LEFT_OUT));
-            Set<String> carried = carriedIn(members);
             boolean isAllCarried = isCarried;
             members.forEach((name, member) -> {
                 if (MARKS.contains(name)) return;
@@ -164,12 +178,7 @@ public record ValueReader(KnownTypes known, boolean isWidened, boolean marksByte
                 values.set(at, within(name, record.types().get(at), member));
             });
             isCarried = isAllCarried;
-            var naming = new Naming(
-                    members.containsKey(Json.TYPE),
-                    knownIn(members.get(KNOWS)),
-                    carried,
-                    members.containsKey(PUT_BACK));
-            return new PlainRecord(types, record, naming, values);
+            return values;
         }
 
         private Set<String> carriedIn(Map<?, ?> members) {

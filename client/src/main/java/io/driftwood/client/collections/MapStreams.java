@@ -12,6 +12,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -45,11 +46,11 @@ record MapStreams<K, V>(
     }
 
     Stream<HeapEntry<K, V>> entries(Context context) {
-        return scanAll(context, valuePath).stream(item -> entry(item, 0));
+        return scanAll(context, valuePath).stream(entriesOf(context));
     }
 
     Stream<HeapEntry<K, V>> entries(Context context, Scan.Bounds bounds) {
-        return scan(opened.get(context).merger(), context, bounds, valuePath).stream(item -> entry(item, 0));
+        return scan(opened.get(context).merger(), context, bounds, valuePath).stream(entriesOf(context));
     }
 
     Stream<K> keys(Context context) {
@@ -59,8 +60,9 @@ record MapStreams<K, V>(
     <I> Stream<HeapEntry<K, V>> find(Context context, Index<V, I> index, Range<I> range) {
         if (schema.heap().isSnapshot() && !opened.get(context).indexes().isSound(index))
             return findByScan(context, index, range);
-        return new IndexSearch<>(opened.get(context), opened.name, context, index, range, valuePath)
-                .stream(item -> entry(item, Index.inMapAt(item.key())));
+        OpenedMap<V> map = opened.get(context);
+        return new IndexSearch<>(map, opened.name, context, index, range, valuePath)
+                .stream(item -> entry(map.tree(), item, Index.inMap(item.key())));
     }
 
     /** What the index would give if it were built now. Nothing can be rewritten in a view, so a derived key is as the value reads. */
@@ -71,16 +73,17 @@ record MapStreams<K, V>(
         IndexKeys keys = Objects.requireNonNull(IndexKeys.of(IndexDeclaration.of(index), index));
         boolean isComputed = index.isDerived && type != Classless.class;
         Scan.Bounds bounds = new Widths(index.codec, keys.heaps()).boundsOf(range);
+        Function<Scan.Item, HeapEntry<K, V>> toEntry = entriesOf(context);
         NavigableMap<byte[], Scan.Item> hits = new TreeMap<>(Keys.ORDER);
         scanAll(context, valuePath).stream(item -> item).forEach(item -> {
             View value = Objects.requireNonNull(item.value());
             if (indexes.isOfAnotherRecord(context, value)) return;
-            Draft asRead = isComputed ? schema.encode(entry(item, 0).value()) : null;
+            Draft asRead = isComputed ? schema.encode(toEntry.apply(item).value()) : null;
             for (byte[] key : indexes.keysOf(item.source(), keys, isComputed ? null : value, asRead, item.key()))
                 if (bounds.contains(key)) hits.put(key, item);
         });
         return (bounds.isDescending() ? hits.descendingMap() : hits)
-                .values().stream().map(item -> entry(item, 0));
+                .values().stream().map(toEntry);
     }
 
     void forEach(Consumer<HeapEntry<K, V>> action) {
@@ -88,7 +91,7 @@ record MapStreams<K, V>(
             Merger of = opened.get(scope).merger();
             try (SideBySide scan =
                     new SideBySide(of.tree, bounds -> visit(of, scope.raw().deadline(), bounds))) {
-                scan.stream(item -> entry(item, 0)).forEach(action);
+                scan.stream(entriesOf(scope)).forEach(action);
             }
         }
     }
@@ -97,7 +100,7 @@ record MapStreams<K, V>(
         try (TypedScope scope = schema.scope()) {
             Merger of = opened.get(scope).merger();
             try (Scan scan = visit(of, scope.raw().deadline(), slice.boundsIn(of.tree))) {
-                scan.stream(item -> entry(item, 0)).forEach(action);
+                scan.stream(entriesOf(scope)).forEach(action);
             }
         }
     }
@@ -122,8 +125,13 @@ record MapStreams<K, V>(
         return Source.forOnePage(schema.in(schema.heap().scope(deadline)), name);
     }
 
-    private HeapEntry<K, V> entry(Scan.Item item, int treeKeyAt) {
+    private Function<Scan.Item, HeapEntry<K, V>> entriesOf(Context context) {
+        BTree tree = opened.get(context).tree();
+        return item -> entry(tree, item, item.key());
+    }
+
+    private HeapEntry<K, V> entry(BTree tree, Scan.Item item, byte[] key) {
         View value = Objects.requireNonNull(item.value());
-        return item.source().entry(codec.read(item.key(), treeKeyAt + keyAt), value, type);
+        return item.source().entry(codec.read(key, keyAt), tree.entryAt(key), value, type);
     }
 }

@@ -6,6 +6,7 @@ import io.driftwood.client.View;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +58,27 @@ record AddedFields(int type, List<@Nullable Ref> refs, List<Long> longs, List<by
         for (int field = known.bytesCount; field < object.bytesCount(); field++)
             added.bytes.add(object.getBytes(field));
         return added;
+    }
+
+    /** An empty field is the same as none. */
+    boolean isSameAs(@Nullable AddedFields other) {
+        for (Row row : Row.values()) {
+            BitSet used = inUse(row);
+            if (!used.equals(other == null ? new BitSet() : other.inUse(row))) return false;
+            if (other != null
+                    && !used.stream()
+                            .allMatch(at -> Objects.deepEquals(
+                                    of(row).get(at), other.of(row).get(at)))) return false;
+        }
+        return true;
+    }
+
+    private List<?> of(Row row) {
+        return switch (row) {
+            case REFS -> refs;
+            case LONGS -> longs;
+            case BYTES -> bytes;
+        };
     }
 
     /** An object that has these, and the record's own fields empty. */

@@ -35,6 +35,13 @@ record Choice(HeapType place, Map<String, Components> records) implements Struct
     }
 
     @Override
+    public Object withRecords(Object plain, InnerPath at, InnerPath.RecordVisitor visitor) {
+        Components record = records.get(nameOf(plain));
+        if (record == null) return plain;
+        return place.nest(record.name(), (List<?>) record.withRecords(componentsOf(plain), at, visitor));
+    }
+
+    @Override
     public boolean matchesValue(Object stored, Object expected, Sight sight) {
         Components record = records.get(nameOf(stored));
         if (expected instanceof Partial partial) {

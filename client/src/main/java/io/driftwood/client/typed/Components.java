@@ -3,6 +3,7 @@ package io.driftwood.client.typed;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -22,8 +23,23 @@ record Components(String name, Supplier<KnownRecord> known) implements Structure
             int at = member.position();
             if (at < components.size() && member.structure().hasMore(components.get(at), nulls)) return true;
         }
-        if (nulls == Nulls.COUNT && record.hasHiddenValues(components)) return true;
-        return record.unknownIn(components).stream().anyMatch(added -> added != null || nulls == Nulls.COUNT);
+        if (nulls == Nulls.COUNT) return components.size() > record.size() || record.hasHiddenValues(components);
+        return record.unknownIn(components).stream().anyMatch(Objects::nonNull);
+    }
+
+    @Override
+    public Object withRecords(Object plain, InnerPath at, InnerPath.RecordVisitor visitor) {
+        if (plain instanceof OtherRecord) return plain;
+        return visitor.visit((List<?>) plain, at, components -> {
+            List<@Nullable Object> visited = new ArrayList<>(components);
+            for (KnownRecord.Member member : known.get().members()) {
+                int position = member.position();
+                Object part = position < visited.size() ? visited.get(position) : null;
+                if (part != null && member.structure().mayHaveMore())
+                    visited.set(position, member.structure().withRecords(part, at.component(position), visitor));
+            }
+            return visited;
+        });
     }
 
     @Override
@@ -65,6 +81,9 @@ record Components(String name, Supplier<KnownRecord> known) implements Structure
         if (stored instanceof OtherRecord other)
             throw Structure.wouldLose("it holds a " + other.get(0) + ", which this program has no place for");
         if (written instanceof Flattened record && record.wasRead()) {
+            if (record.arrival().isPutBack()) return putBack((List<?>) stored, record);
+            if (record.arrival() == Arrival.UNSURE && differsOnlyUnseen((List<?>) stored, record))
+                throw Structure.mayBeStale(known.get().label());
             if (Structure.hasInherited(over((List<?>) stored, record, false), record))
                 throw Structure.wasReadWithLess(known.get().label());
             return written;
@@ -72,6 +91,25 @@ record Components(String name, Supplier<KnownRecord> known) implements Structure
         boolean keepsRetired = known.get().hasHiddenValues((List<?>) stored)
                 && look(stored, Sight.KNOWN).equals(look(written, Sight.KNOWN));
         return over((List<?>) stored, (List<?>) written, keepsRetired);
+    }
+
+    private List<?> putBack(List<?> stored, Flattened written) {
+        KnownRecord record = known.get();
+        List<@Nullable Object> merged = new ArrayList<>(over(stored, written.own(), true));
+        for (KnownRecord.Member member : record.members())
+            if (!member.structure().hasMore(member.plainIn(stored), Nulls.COUNT))
+                merged.set(member.position(), written.get(member.position()));
+        merged.addAll(written.subList(Math.min(merged.size(), written.size()), written.size()));
+        if (written.arrival() == Arrival.PUT_BACK_IF_ALIKE
+                && !looksSame(stored, written, Sight.KNOWN)
+                && !looksSame(merged, written, Sight.WHOLE)) throw Structure.mayBeStale(record.label());
+        return merged;
+    }
+
+    private boolean differsOnlyUnseen(List<?> stored, List<?> written) {
+        return (stored.size() > known.get().size() || hasMore(stored, Nulls.IGNORE))
+                && looksSame(stored, written, Sight.KNOWN)
+                && !looksSame(stored, written, Sight.WHOLE);
     }
 
     List<?> over(List<?> stored, List<?> written, boolean keepsRetired) {

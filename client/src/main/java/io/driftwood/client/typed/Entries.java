@@ -5,10 +5,12 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -45,6 +47,21 @@ record Entries(Structure keys, @Nullable Structure values, boolean isList) imple
         Collection<Object> looks = isList ? new ArrayList<>() : new HashSet<>();
         for (List<?> entry : entriesOf(plain)) looks.add(lookOfEntry(entry, sight));
         return looks;
+    }
+
+    @Override
+    public Object withRecords(Object plain, InnerPath at, InnerPath.RecordVisitor visitor) {
+        List<@Nullable Object> visited = new ArrayList<>();
+        for (List<?> entry : entriesOf(plain)) {
+            Object key = keys.lookOrNull(entry.get(0), Sight.KNOWN);
+            for (int part = 0; part < width(); part++) {
+                Object each = entry.get(part);
+                if (each != null && at(part).mayHaveMore())
+                    each = at(part).withRecords(each, part == 0 ? at.element(key) : at.valueOf(key), visitor);
+                visited.add(each);
+            }
+        }
+        return visited;
     }
 
     private Object lookOfEntry(List<?> entry, Sight sight) {
@@ -179,9 +196,12 @@ record Entries(Structure keys, @Nullable Structure values, boolean isList) imple
         IntFunction<@Nullable Object> nextKeys = keysOf(next, Sight.KNOWN);
         IntPredicate wasRead = entry -> Flattened.holdsRead(next.get(entry).get(0));
         Matching matching = new Matching(old.size(), next.size());
+        Map<@Nullable Object, List<Integer>> storedAlike = byLook(old.size(), oldKeys);
+        BitSet inOrder = isList ? pairPutBack(storedAlike, next, nextKeys, matching) : new BitSet();
         // One that was read is the very entry that it equals. Failing that it comes last, as it has least need of
         // one.
         BitSet certain = matching.pair(keysOf(old, Sight.WHOLE), keysOf(next, Sight.WHOLE), wasRead);
+        certain.or(inOrder);
         matching.pair(oldKeys, nextKeys, wasRead.negate());
         matching.pair(oldKeys, nextKeys, entry -> true);
         matching.pairBySearch(
@@ -193,6 +213,10 @@ record Entries(Structure keys, @Nullable Structure values, boolean isList) imple
         List<@Nullable Object> merged = new ArrayList<>();
         for (int entry = 0; entry < next.size(); entry++) {
             int source = matching.sourceOf(entry);
+            if (source != Matching.NEW
+                    && !certain.get(source)
+                    && Flattened.putBackIn(next.get(entry).get(0)) != null)
+                refuseToGuess(old, Objects.requireNonNull(storedAlike.get(oldKeys.apply(source))));
             for (int part = 0; part < width(); part++) {
                 Object was = source == Matching.NEW ? null : old.get(source).get(part);
                 merged.add(at(part).merge(was, next.get(entry).get(part)));
@@ -218,6 +242,58 @@ record Entries(Structure keys, @Nullable Structure values, boolean isList) imple
         return merged;
     }
 
+    private static Map<@Nullable Object, List<Integer>> byLook(int count, IntFunction<@Nullable Object> looks) {
+        Map<@Nullable Object, List<Integer>> alike = new LinkedHashMap<>();
+        for (int entry = 0; entry < count; entry++)
+            alike.computeIfAbsent(looks.apply(entry), look -> new ArrayList<>()).add(entry);
+        return alike;
+    }
+
+    /**
+     * Lookalikes that are all put back go by the order in which they were read. What they carry may be out of date, and so would pair them
+     * wrongly. Returns the stored entries that it took.
+     */
+    private static BitSet pairPutBack(
+            Map<@Nullable Object, List<Integer>> storedAlike,
+            List<List<?>> next,
+            IntFunction<@Nullable Object> nextKeys,
+            Matching matching) {
+        BitSet paired = new BitSet();
+        byLook(next.size(), nextKeys).forEach((look, written) -> {
+            List<Integer> stored = storedAlike.getOrDefault(look, List.of());
+            Map<Integer, Integer> inOrder = new TreeMap<>();
+            Collection<ObjectReading> readings = new HashSet<>();
+            for (int entry : written) {
+                ObjectReading.At source = Flattened.putBackIn(next.get(entry));
+                if (source == null) return;
+                inOrder.put(source.order(), entry);
+                readings.add(source.reading());
+            }
+            if (readings.size() > 1 || inOrder.size() != written.size() || written.size() != stored.size()) return;
+            Iterator<Integer> was = stored.iterator();
+            for (int entry : inOrder.values()) matching.take(was.next(), entry);
+            stored.forEach(paired::set);
+        });
+        return paired;
+    }
+
+    /** One that is put back, and equals none of its lookalikes any more, may be any of them. */
+    private void refuseToGuess(List<List<?>> old, List<Integer> alike) {
+        if (!areSame(alike.stream().<List<?>>map(old::get).toList())) throw differUnseen();
+    }
+
+    private boolean areSame(List<List<?>> entries) {
+        return entries.stream()
+                        .map(entry -> lookOfEntry(entry, Sight.WHOLE))
+                        .distinct()
+                        .count()
+                == 1;
+    }
+
+    private static WrongTypeException differUnseen() {
+        return Structure.wouldLose("some of its elements differ only in what this program does not know of");
+    }
+
     /** If a number has left one key, and another is given what the writer read of it, that may be the same number or a new one. */
     private static void refuseMovedDigits(
             Structure numbers, List<List<?>> old, Matching matching, List<@Nullable Object> merged) {
@@ -241,14 +317,9 @@ record Entries(Structure keys, @Nullable Structure values, boolean isList) imple
     private boolean mayGo(List<List<?>> same, int count, boolean hasNew) {
         if (hasNew && same.stream().anyMatch(this::hasMoreThanDigits))
             throw Structure.wouldLose("an element that was changed or replaced has more than this program knows of");
-        if (count == same.size()) return true;
-        if (same.stream()
-                        .map(entry -> lookOfEntry(entry, Sight.WHOLE))
-                        .distinct()
-                        .count()
-                == 1) return true;
+        if (count == same.size() || areSame(same)) return true;
         if (!isList && values == null && same.stream().noneMatch(entry -> hasMore(entry, Nulls.IGNORE))) return false;
-        throw Structure.wouldLose("some of its elements differ only in what this program does not know of");
+        throw differUnseen();
     }
 
     /** A number that is replaced as a whole loses nothing, since the writer has given another. */

@@ -9,8 +9,17 @@ final class Flattened extends AbstractList<@Nullable Object> {
     private final ReadRecords read;
     private final Object record;
     private final List<?> components;
+    private final List<?> own;
+    private final Arrival arrival;
 
-    Flattened(ReadRecords read, Object record, List<?> components) {
+    /** @param own its components without whatever more it was read with */
+    Flattened(ReadRecords read, Object record, List<?> components, List<?> own) {
+        this(read, record, components, own, Arrival.MOVED);
+    }
+
+    private Flattened(ReadRecords read, Object record, List<?> components, List<?> own, Arrival arrival) {
+        this.own = own;
+        this.arrival = arrival;
         this.read = read;
         this.record = record;
         this.components = components;
@@ -26,8 +35,35 @@ final class Flattened extends AbstractList<@Nullable Object> {
         return plain instanceof List<?> list && list.stream().anyMatch(Flattened::holdsRead);
     }
 
+    ObjectReading.@Nullable At source() {
+        return read.sourceOf(record);
+    }
+
+    List<?> own() {
+        return own;
+    }
+
+    Arrival arrival() {
+        return arrival;
+    }
+
+    /** Where the first record in a plain value that is put back was read, or null if there is none. */
+    static ObjectReading.@Nullable At putBackIn(@Nullable Object plain) {
+        if (plain instanceof Flattened nested && nested.arrival.isPutBack()) return nested.source();
+        if (!(plain instanceof List<?> parts)) return null;
+        for (Object part : parts) {
+            ObjectReading.At source = putBackIn(part);
+            if (source != null) return source;
+        }
+        return null;
+    }
+
     Flattened with(List<?> others) {
-        return new Flattened(read, record, others);
+        return new Flattened(read, record, others, own, arrival);
+    }
+
+    Flattened arriving(Arrival how, List<?> placed) {
+        return new Flattened(read, record, components, placed, how);
     }
 
     @Override

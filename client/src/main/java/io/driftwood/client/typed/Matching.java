@@ -64,6 +64,11 @@ final class Matching {
         return NEW;
     }
 
+    void take(int stored, int written) {
+        sources[written] = stored;
+        taken.set(stored);
+    }
+
     int sourceOf(int written) {
         return sources[written];
     }

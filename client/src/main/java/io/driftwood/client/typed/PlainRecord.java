@@ -135,9 +135,23 @@ public final class PlainRecord implements Classless {
         });
     }
 
+    private boolean mayBeEarlierStateOf(List<?> stored) {
+        List<?> readAs = naming.readAs();
+        if (readAs == null) return false;
+        for (KnownRecord.Member member : given().record().members()) {
+            Object value = readAs.get(member.position());
+            if (value == LEFT_OUT) continue;
+            Object plain = new PlainField(types, type, member.position()).flatten(value, false);
+            if (!member.structure().matches(member.plainIn(stored), plain, Structure.Sight.WHOLE)) return false;
+        }
+        return true;
+    }
+
     private Draft draft(@Nullable View old, List<?> before) {
         boolean keepsCarried = old != null && naming.isPutBack();
         if (!keepsCarried && given().carriesOverObject(before)) throw Structure.wasReadWithLess(type.name());
+        if (old != null && mayBeEarlierStateOf(before) && given().carriesOver(before))
+            throw Structure.mayBeStale(type.name());
         int refs = old == null ? 0 : old.refCount();
         int longs = old == null ? 0 : old.longCount();
         int bytes = old == null ? 0 : old.bytesCount();

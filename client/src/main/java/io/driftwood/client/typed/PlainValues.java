@@ -17,6 +17,7 @@ import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -181,6 +182,8 @@ final class PlainValues {
         List<@Nullable Object> copy = new ArrayList<>(list.size());
         for (Object element : list) copy.add(copyOf(element));
         if (list instanceof OtherRecord) return new OtherRecord(copy);
-        return list instanceof Flattened record ? record.with(copy) : copy;
+        if (!(list instanceof Flattened record)) return copy;
+        if (!record.arrival().isPutBack()) return record.with(copy);
+        return record.with(copy).arriving(record.arrival(), (List<?>) Objects.requireNonNull(copyOf(record.own())));
     }
 }

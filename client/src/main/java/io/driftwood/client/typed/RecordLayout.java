@@ -138,7 +138,8 @@ final class RecordLayout {
     }
 
     /** If the object has more than the record has a place for, the record's {@link Origin} is remembered. */
-    Object decode(View view, Lists lists, Driftwood heap) {
+    Object decode(View view, Lists missed, @Nullable EntryName entry, Driftwood heap) {
+        Lists lists = mergedSlots.isEmpty() ? missed : missed.forReading(ObjectPlace.of(heap, view, entry));
         long stamp = Origins.stamp();
         Object record;
         try {
@@ -150,7 +151,13 @@ final class RecordLayout {
         if (isLonger && made.isExceededBy(view)) shape.read.addLonger(record, AddedFields.Known.in(view));
         shape.origins.sweep();
         boolean hasAdded = isLonger && hasAddedFields(view);
-        if (hasAdded || (shape.mayHaveMoreInside(stamp) && hasMoreIn(view, Structure.Nulls.COUNT))) {
+        boolean hasMore = hasAdded || (shape.mayHaveMoreInside(stamp) && hasMoreIn(view, Structure.Nulls.COUNT));
+        if (isLonger || hasMore) {
+            ObjectReading reading =
+                    lists.reading != null ? lists.reading : new ObjectReading(ObjectPlace.of(heap, view, entry));
+            shape.read.addSource(record, reading.at(InnerPath.TOP));
+        }
+        if (hasMore) {
             AddedFields added = hasAdded ? AddedFields.of(view, known) : null;
             shape.origins.remember(
                     record, new Origin(type, componentsWithMore(view, lists), added, new WeakReference<>(heap)));
@@ -204,6 +211,12 @@ final class RecordLayout {
         return true;
     }
 
+    /** Whether the object's added fields are not those that a record was read with. One that has none has nothing to lose. */
+    boolean hasOtherAddedFields(Object read, View old) {
+        Origin origin = shape.origins.of(read);
+        return known.isExceededBy(old) && !AddedFields.of(old, known).isSameAs(origin == null ? null : origin.added());
+    }
+
     /** Whether it has only the handles of a value, whose bytes tell if there is one. */
     private boolean goesWithBytes(int refField) {
         return originalPlaces.stream()
@@ -228,7 +241,8 @@ final class RecordLayout {
         return copy;
     }
 
-    private @Nullable Origin originOf(Object value, Driftwood heap) {
+    @Nullable
+    Origin originOf(Object value, Driftwood heap) {
         Origin origin = shape.origins.of(value);
         if (origin != null) origin.checkFitsObject(heap, shape.declarations.size());
         return origin;

@@ -211,10 +211,11 @@ final class RecordShape {
                 throw member.cannotStore(e);
             }
         }
+        List<?> own = Arrays.asList(plain);
         Origin origin = origins.of(record);
-        if (origin == null) return new Flattened(read, record, Arrays.asList(plain));
+        if (origin == null) return new Flattened(read, record, own, own);
         origin.checkFitsNested();
-        return new Flattened(read, record, Components.of(known).over(origin.components(), Arrays.asList(plain), true));
+        return new Flattened(read, record, Components.of(known).over(origin.components(), own, true), own);
     }
 
     /** An older program wrote fewer components, and a later one may have written more. */
@@ -230,8 +231,15 @@ final class RecordShape {
         if (plain.size() > declarations.size()
                 || known.hasHiddenValues(plain)
                 || (mayHaveMoreInside(stamp) && Components.of(known).hasMore(plain, Structure.Nulls.COUNT)))
-            origins.remember(record, new Origin(type, plain, null, null));
+            remember(record, plain);
         return record;
+    }
+
+    private void remember(Object record, List<?> plain) {
+        origins.remember(record, new Origin(type, plain, null, null));
+        if (plain instanceof Located found) read.addSource(record, found.at);
+        ObjectReading.At original = plain instanceof Flattened copied ? copied.source() : null;
+        if (original != null) read.addSource(record, original);
     }
 
     /** Spares most reads the search. It takes the {@link Origins#stamp} from before the components were read. */

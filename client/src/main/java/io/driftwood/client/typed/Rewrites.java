@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.driftwood.client.Deferred;
 import io.driftwood.client.Draft;
+import io.driftwood.client.Driftwood;
 import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Transaction;
@@ -18,15 +19,18 @@ import org.jspecify.annotations.Nullable;
  * One attempt's writes over what a newer program may have stored. They keep whatever this program's records have no place for.
  *
  * <ol>
- *   <li>An object that takes another's place gets the other's fields beyond those that its record has, unless that record was read.
- *       Then it must have its own.
+ *   <li>An object that takes another's place gets the other's fields beyond those that its record has, unless that record was read
+ *       {@link Placing elsewhere}. Then it must have its own.
  *   <li>A field that can hold more than this program sees is merged with what it held, by the rules of its {@link Structure}.
  *   <li>That needs the old value, whose reading the commit validates. To set a field never blocks. So if the attempt has yet to read the
  *       object, the write keeps its place, and gets its merged value when that has come. Reads of the object wait for it.
  * </ol>
  */
 final class Rewrites implements Deferred {
+    final Placing.Pending displacements = new Placing.Pending();
+
     private final Transaction tx;
+    private final Driftwood heap;
     private final Function<View, @Nullable RecordLayout> layouts;
 
     /** For each field, what its latest write that had to wait has stored. Guarded by the transaction, as its own writes are. */
@@ -35,24 +39,28 @@ final class Rewrites implements Deferred {
     private record Target(long object, int position) {}
 
     /** @param layouts gives an object's, or null if this program has none for its type */
-    Rewrites(Transaction tx, Function<View, @Nullable RecordLayout> layouts) {
+    Rewrites(Transaction tx, Driftwood heap, Function<View, @Nullable RecordLayout> layouts) {
+        this.heap = heap;
         this.tx = tx;
         this.layouts = layouts;
     }
 
-    void set(Ref object, Class<?> type, Slot slot, @Nullable Object value) {
+    void set(Handle<?> handle, Class<?> type, Slot slot, @Nullable Object value) {
+        Ref object = handle.ref();
+        Placing placing = new Placing(displacements, ObjectPlace.of(heap, object, handle.entry()), true);
         // This runs the application's code, which may wait for the loop, and the loop needs the monitor.
-        Object written = slot.flatten(value);
+        Object written = placing.place(slot, slot.flatten(value));
         if (object.isPending()) {
             // It has to wait only if an untyped call gave the new object another's list.
             CompletableFuture<@Nullable Object> stored = storedIn(object, type, slot);
             Object old = hasCome(stored) ? stored.join() : tx.await(stored);
             slot.storePlain(slot.merge(old, written), new Writes(tx, object));
-            return;
+        } else {
+            synchronized (tx.monitor()) {
+                setPlain(object, type, slot, written);
+            }
         }
-        synchronized (tx.monitor()) {
-            setPlain(object, type, slot, written);
-        }
+        placing.accept();
     }
 
     private void setPlain(Ref object, Class<?> type, Slot slot, @Nullable Object written) {
@@ -94,7 +102,10 @@ final class Rewrites implements Deferred {
 
     /** Gives null if there is nothing to keep, and so seldom has to read the value's handles. */
     private CompletableFuture<@Nullable Object> storedIn(View object, Slot slot) {
-        if (!slot.hasMoreIn(object, Structure.Nulls.COUNT)) return completedFuture(null);
+        return slot.hasMoreIn(object, Structure.Nulls.COUNT) ? plainIn(object, slot) : completedFuture(null);
+    }
+
+    private CompletableFuture<@Nullable Object> plainIn(View object, Slot slot) {
         Ref list = slot.listIn(object);
         if (list == null) return completedFuture(slot.plainIn(object, index -> index));
         return tx.readAsync(list, Lists.ALONE)
@@ -109,28 +120,93 @@ final class Rewrites implements Deferred {
         }
     }
 
+    @Override
+    public void committed() {
+        displacements.commit();
+    }
+
     /** The fields of an object that is to take another's place, or null if it inherits nothing. */
-    CompletableFuture<@Nullable Draft> replacing(View old, RecordLayout layout, Object value) {
+    CompletableFuture<@Nullable Draft> replacing(
+            View old, @Nullable EntryName entry, RecordLayout layout, Object value) {
         RecordLayout oldLayout = layouts.apply(old);
-        boolean isRecord = old.type() >= TypeRegistry.FIRST_NUMBER;
-        Structure.Nulls nulls = isOf(oldLayout, layout.type) ? Structure.Nulls.COUNT : Structure.Nulls.IGNORE;
-        if (!isRecord || (oldLayout != null && !oldLayout.hasMoreIn(old, nulls))) return completedFuture(null);
-        if (!isOf(oldLayout, layout.type))
+        boolean isSameType = isOf(oldLayout, layout.type);
+        Structure.Nulls nulls = isSameType ? Structure.Nulls.COUNT : Structure.Nulls.IGNORE;
+        boolean hasMore =
+                old.type() >= TypeRegistry.FIRST_NUMBER && (oldLayout == null || oldLayout.hasMoreIn(old, nulls));
+        if (!hasMore && !ObjectReading.hasAnyBegun()) return completedFuture(null);
+        if (hasMore && !isSameType)
             throw Structure.wouldLose("a " + RecordShape.nameOf(layout.type) + " cannot replace " + old
                     + ", which has more than this program knows of");
-        if (layout.shape.read.has(value)) return checkCovers(old, layout, value);
+        Placing placing = new Placing(displacements, ObjectPlace.of(heap, old, entry), false);
+        ObjectReading.At source = layout.shape.read.sourceOf(value);
+        Arrival arrival = placing.arrivalOf(source, InnerPath.TOP);
+        CompletableFuture<@Nullable Draft> draft = completedFuture(null);
+        if (isSameType && arrival.isPutBack()) {
+            // Whether it can be stored should not depend on what others have written.
+            var unused = layout.originOf(value, heap);
+            draft = inheriting(old, layout, value, placing);
+        } else if (hasMore && !layout.shape.read.has(value)) {
+            draft = inheriting(old, layout, value, placing);
+        } else {
+            if (hasMore) draft = checkCovers(old, layout, value);
+            // It inherits nothing, but may hold records that are being moved.
+            if (source == null) for (Slot slot : layout.mergedSlots) placing.place(slot, layout.plainOf(slot, value));
+        }
+        CompletableFuture<?> checked =
+                isSameType ? checkDoubt(old, entry, layout, value, arrival) : completedFuture(null);
+        return draft.<@Nullable Object, @Nullable Draft>thenCombine(checked, (made, none) -> {
+            placing.accept();
+            return made;
+        });
+    }
 
+    private CompletableFuture<@Nullable Draft> inheriting(
+            View old, RecordLayout layout, Object value, Placing placing) {
         Draft draft = layout.draftOver(old, value);
+        boolean hasOrigin = layout.shape.origins.of(value) != null;
         CompletableFuture<@Nullable Draft> merged = completedFuture(draft);
         for (Slot slot : layout.mergedSlots) {
             // This runs the application's code, so it does not wait to be run on the loop.
-            Object written = layout.plainOf(slot, value);
+            Object written = placing.place(slot, slot.flatten(slot.member().valueIn(value)));
+            Object asRead = hasOrigin ? layout.plainOf(slot, value) : null;
             merged = merged.<@Nullable Object, @Nullable Draft>thenCombine(storedIn(old, slot), (same, stored) -> {
-                if (stored != null) slot.storePlain(slot.merge(stored, written), new RecordLayout.DraftSink(draft));
+                Slot.Sink sink = new RecordLayout.DraftSink(draft);
+                if (stored != null) slot.storePlain(slot.merge(stored, written), sink);
+                else if (hasOrigin) slot.storePlain(asRead, sink);
                 return draft;
             });
         }
         return merged;
+    }
+
+    /** Refuses an {@link Arrival} that is in doubt, if the doubt matters. */
+    private CompletableFuture<?> checkDoubt(
+            View old, @Nullable EntryName entry, RecordLayout layout, Object read, Arrival arrival) {
+        if (arrival == Arrival.MOVED || arrival == Arrival.PUT_BACK) return completedFuture(null);
+        boolean areFieldsAlike = layout.slots.stream()
+                .allMatch(slot ->
+                        slot.isMerged() || slot.mayBeIn(old, slot.member().valueIn(read)));
+        var likeness = completedFuture(new Likeness(areFieldsAlike, layout.hasOtherAddedFields(read, old)));
+        for (Slot slot : layout.mergedSlots) {
+            Object written = layout.plainOf(slot, read);
+            likeness = likeness.<@Nullable Object, Likeness>thenCombine(
+                    plainIn(old, slot), (soFar, stored) -> soFar.and(slot.structure(), stored, written));
+        }
+        return likeness.thenAccept(found -> {
+            // Outside a collection only createInPlaceOf comes here, and whoever moves a record has no need of that.
+            boolean isInDoubt = arrival == Arrival.UNSURE ? found.looksSame || entry == null : !found.looksSame;
+            if (found.hasOtherData && isInDoubt) throw Structure.mayBeStale(layout.type.getSimpleName());
+        });
+    }
+
+    /** @param hasOtherData in what this program has no place for */
+    private record Likeness(boolean looksSame, boolean hasOtherData) {
+        Likeness and(Structure structure, @Nullable Object stored, @Nullable Object written) {
+            if (!structure.looksSame(stored, written, Structure.Sight.KNOWN)) return new Likeness(false, hasOtherData);
+            boolean differs = structure.hasMore(stored, Structure.Nulls.COUNT)
+                    && !structure.looksSame(stored, written, Structure.Sight.WHOLE);
+            return new Likeness(looksSame, hasOtherData || differs);
+        }
     }
 
     private CompletableFuture<@Nullable Draft> checkCovers(View old, RecordLayout layout, Object read) {

@@ -10,6 +10,7 @@ import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -136,6 +137,22 @@ record Slot(
         return member.type().structure().mayHaveMore();
     }
 
+    Structure structure() {
+        return member.type().structure();
+    }
+
+    InnerPath path() {
+        return InnerPath.TOP.component(member.position());
+    }
+
+    /** For one that is not merged. A list of handles is not read for this, and counts as the same. */
+    boolean mayBeIn(View view, @Nullable Object value) {
+        if (kind.takesList()) return true;
+        if (kind == Kind.NUMBER) return readLong(view) == toLong(value);
+        if (kind == Kind.REFERENCE) return Objects.equals(toRef(readReference(view)), toRef(value));
+        return Arrays.equals(readBytes(view), toBytes(value));
+    }
+
     // The rest of this group is only for a slot that is merged, and so holds a float or plain values.
 
     boolean hasMoreIn(View view, Structure.Nulls nulls) {
@@ -260,11 +277,17 @@ record Slot(
                 case STRING -> readString(view);
                 case BYTES -> readBytes(view);
                 case VALUE, VALUE_WITH_HANDLES ->
-                    member.type().restore(plainIn(view, i -> lists.element(view, refField, i)));
+                    member.type().restore(located(plainIn(view, i -> lists.element(view, refField, i)), lists.reading));
             };
         } catch (RuntimeException e) {
             throw member.cannotRead(e);
         }
+    }
+
+    private @Nullable Object located(@Nullable Object plain, @Nullable ObjectReading reading) {
+        if (plain == null || reading == null || !structure().hasMore(plain, Structure.Nulls.COUNT)) return plain;
+        return structure()
+                .withRecords(plain, path(), (record, at, inside) -> new Located(inside.apply(record), reading.at(at)));
     }
 
     private @Nullable Object readReference(View view) {

@@ -21,7 +21,9 @@ import org.jspecify.annotations.Nullable;
  *   <li>A map's value is merged with the one that had its key. An element of a list or a set has no name, so it is recognised only if
  *       the writer has left it as it read it.
  *   <li>A record that the writer has left as it read it keeps the components that the writer has {@link Retired}.
- *   <li>A record that was read has just what it was read with, from its {@link Origin} if it has one. If it lacks something that it would
+ *   <li>A record that is {@link Arrival#PUT_BACK put back} where it was read is merged as if it had been constructed. What it was read
+ *       with is used only where nothing more is stored.
+ *   <li>Any other record that was read has just what it was read with, from its {@link Origin} if it has one. If it lacks something that it would
  *       inherit, the write is refused: it may be another thing that is being moved here, or news of the same one.
  *   <li>What is removed, or set to null, goes whole, since that is what the writer asked for.
  *   <li>Where it cannot be told whether something was removed or rewritten, and more was stored in it, the write is refused.
@@ -52,6 +54,11 @@ interface Structure {
 
     default boolean mayHaveMore() {
         return true;
+    }
+
+    /** The same value, with what the visitor makes of each of its outermost records. */
+    default Object withRecords(Object plain, InnerPath at, InnerPath.RecordVisitor visitor) {
+        return plain;
     }
 
     /** Only for a stored value that {@link #hasMore}. */
@@ -93,6 +100,10 @@ interface Structure {
         return plain == null || plain instanceof Partial ? plain : look(plain, sight);
     }
 
+    default boolean looksSame(@Nullable Object one, @Nullable Object other, Sight sight) {
+        return Objects.equals(lookOrNull(one, sight), lookOrNull(other, sight));
+    }
+
     /** For a value whose type is not known, or has no parts. An array has no equality of its own. */
     static Object lookOfAny(Object plain) {
         if (plain instanceof byte[] bytes) return ByteBuffer.wrap(bytes);
@@ -110,6 +121,12 @@ interface Structure {
     static WrongTypeException wasReadWithLess(String record) {
         return new WrongTypeException("this " + record + " was read without some newer data that the value it"
                 + " replaces has. To keep that, store a new record. If it is meant to go, remove the value first");
+    }
+
+    static WrongTypeException mayBeStale(String record) {
+        return new WrongTypeException("this " + record + " was read with other newer data than the value it replaces"
+                + " has, and may or may not be an earlier state of that. To keep what is stored, store a new record. If it is meant"
+                + " to go, remove the value first");
     }
 
     /** Whether a merge has given the written value anything but nulls. */

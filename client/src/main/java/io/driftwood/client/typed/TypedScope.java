@@ -86,7 +86,7 @@ public final class TypedScope implements Context, AutoCloseable {
     }
 
     public <T> Handle<T> keep(Handle<T> handle) {
-        return Handle.of(handle.type(), scope.keep(handle.ref()));
+        return Handle.inEntry(handle.type(), scope.keep(handle.ref()), handle.entry());
     }
 
     public <T extends Record> Handle<T> allocate(Class<T> type, T value) {
@@ -138,14 +138,21 @@ public final class TypedScope implements Context, AutoCloseable {
     }
 
     @Override
-    public <T> Snapshot<T> snapshot(View view, Class<T> type) {
-        return schema.snapshot(Handle.of(type, view.ref()), view, await(listsOf(view)));
+    public <T> Snapshot<T> snapshot(View view, Class<T> type, @Nullable EntryName entry) {
+        return schema.found(type, view, await(listsOf(view)), entry);
     }
 
     @Override
-    public <T> CompletableFuture<Snapshot<T>> snapshotAsync(View view, Class<T> type) {
-        return schema.listsAsync(view, scope.async()::read)
-                .thenApply(lists -> schema.snapshot(Handle.of(type, view.ref()), view, lists));
+    public <T> CompletableFuture<Snapshot<T>> snapshotAsync(View view, Class<T> type, @Nullable EntryName entry) {
+        return schema.listsAsync(view, scope.async()::read).thenApply(lists -> schema.found(type, view, lists, entry));
+    }
+
+    @Override
+    public void noteReplaced(Ref holder, @Nullable EntryName entry, @Nullable Object next) {
+        if (!ObjectReading.hasAnyBegun()) return;
+        Placing.Pending done = new Placing.Pending();
+        Placing.noteReplaced(done, ObjectPlace.of(schema.heap(), holder, entry), next);
+        done.commit();
     }
 
     private CompletableFuture<Lists> listsOf(View view) {
