@@ -1,5 +1,7 @@
 package io.driftwood.gc;
 
+import org.slf4j.event.Level;
+
 /**
  * How the collector is paced. None of this affects safety, so the simulator draws it at random.
  *
@@ -33,4 +35,9 @@ public record CollectorSettings(
 
     public static final CollectorSettings DEFAULT = new CollectorSettings(
             1 << 16, 200_000_000, 2_000_000_000L, 1_000_000_000L, 42, 2_000, 2 << 20, 1 << 12, 24, 64, 1_000_000_000L);
+
+    /** For the line that says where the time of a cycle, or of one shard's mark, went. */
+    public static Level levelFor(long tookNs) {
+        return tookNs >= 3_000_000_000L ? Level.INFO : Level.DEBUG;
+    }
 }

@@ -18,6 +18,7 @@ final class PollRound {
     private final Map<Integer, CycleMessage.Target> waiting = new TreeMap<>();
     private final IntConsumer asked;
     private final Consumer<ShardGcStatus> heard;
+    private final Consumer<ShardGcStatus> counted;
     private final Consumer<Map<Integer, ShardGcStatus>> done;
     private final Map<Integer, ShardGcStatus> answers = new TreeMap<>();
     private long askedAtNs;
@@ -26,18 +27,21 @@ final class PollRound {
     /**
      * @param asked gets each shard whenever it is asked
      * @param heard gets every answer as it comes
-     * @param done gets the first answer of each shard, once all have come
+     * @param counted gets the first answer of each shard as it comes
+     * @param done gets those again, once all have come
      */
     PollRound(
             BroadcastTree tree,
             GcCommand command,
             IntConsumer asked,
             Consumer<ShardGcStatus> heard,
+            Consumer<ShardGcStatus> counted,
             Consumer<Map<Integer, ShardGcStatus>> done) {
         this.tree = tree;
         this.command = command;
         this.asked = asked;
         this.heard = heard;
+        this.counted = counted;
         this.done = done;
     }
 
@@ -64,6 +68,7 @@ final class PollRound {
         // G5: an answer counts only for the round that asked for it, so all of one round come before all of the next.
         if (isCancelled || waiting.remove(answer.shard()) == null) return;
         answers.put(answer.shard(), answer);
+        counted.accept(answer);
         if (waiting.isEmpty()) done.accept(answers);
     }
 

@@ -52,9 +52,23 @@ final class ShardStatusTracker {
 
     /** Starts a round, and counts silence from it. */
     PollRound ask(GcCommand command, int[] shards, Consumer<Map<Integer, ShardGcStatus>> done) {
+        return ask(command, shards, _ -> {}, done);
+    }
+
+    /** @param counted gets each shard's first answer, as it comes */
+    PollRound ask(
+            GcCommand command,
+            int[] shards,
+            Consumer<ShardGcStatus> counted,
+            Consumer<Map<Integer, ShardGcStatus>> done) {
         long startedNs = loop.nanoTime();
         PollRound started = new PollRound(
-                tree, command, shard -> asked(shard, command), answer -> heard(answer, command, startedNs), done);
+                tree,
+                command,
+                shard -> asked(shard, command),
+                answer -> heard(answer, command, startedNs),
+                counted,
+                done);
         started.start(shards, startedNs);
         return started;
     }
