@@ -163,6 +163,7 @@ final class NodeLoop implements LoopView {
                 else if (request != null) handleShardQuery(request);
             }
             case SHARD_MARK,
+                    PACKED_MARK,
                     SHARD_MARK_ACK,
                     SHORTCUT,
                     MOVE,

@@ -163,7 +163,8 @@ final class ShardLeader {
         // The body itself stays where it is, since a migration's goes into the log whole.
         peek.wrap(body.array(), body.position(), body.remaining());
         switch (type) {
-            case SHARD_MARK -> inbox.add(body, frame -> marked(from, marks.read(frame)));
+            case SHARD_MARK, PACKED_MARK ->
+                inbox.add(body, frame -> marked(from, marks.read(type, state.heap.shard(), frame)));
             case SHARD_MARK_ACK -> {
                 var ack = ShardMarkAckMessage.read(peek);
                 collector.marksAcknowledged(ack.destination(), ack.cycle(), ack.token());

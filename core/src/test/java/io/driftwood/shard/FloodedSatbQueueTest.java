@@ -92,14 +92,9 @@ class FloodedSatbQueueTest {
         rig.nowNs += STEP_NS;
         rig.settle();
         while (batches > 0 && !rig.otherShard.frames.isEmpty()) {
-            Reader frame = Reader.of(rig.otherShard.frames.remove());
-            if (MessageType.read(frame) != MessageType.SHARD_MARK) continue;
-            frame.skip(4);
-            Writer ack = new Writer().u16(Rig.OTHER_SHARD).i64(frame.i64()).i64(frame.i64());
-            frame.skip(1);
-            for (long ref : frame.longs()) acknowledged.set((Refs.generation(ref) - 1) * WIDTH + Refs.slot(ref));
-            rig.fromOtherShard(MessageType.SHARD_MARK_ACK, ack);
-            batches--;
+            if (rig.acknowledgeIfMarks(
+                    rig.otherShard.frames.remove(),
+                    ref -> acknowledged.set((Refs.generation(ref) - 1) * WIDTH + Refs.slot(ref)))) batches--;
         }
     }
 

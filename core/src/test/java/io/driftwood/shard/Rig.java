@@ -26,6 +26,7 @@ import io.driftwood.wire.VersionRange;
 import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.MessageBody;
 import io.driftwood.wire.message.ReplyHeader;
+import io.driftwood.wire.message.ShardMarkMessage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -33,6 +34,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 
 /** One shard with two members and a perfect log, driven by hand. It plays the programs and the coordinator too. */
@@ -340,15 +342,22 @@ final class Rig implements AutoCloseable {
     List<Long> acknowledgeMarks() {
         List<Long> marks = new ArrayList<>();
         while (!otherShard.frames.isEmpty()) {
-            Reader frame = Reader.of(otherShard.frames.remove());
-            if (MessageType.read(frame) != MessageType.SHARD_MARK) continue;
-            frame.skip(4);
-            Writer ack = new Writer().u16(OTHER_SHARD).i64(frame.i64()).i64(frame.i64());
-            frame.skip(1);
-            for (long ref : frame.longs()) marks.add(ref);
-            fromOtherShard(MessageType.SHARD_MARK_ACK, ack);
+            acknowledgeIfMarks(otherShard.frames.remove(), marks::add);
         }
         return marks;
+    }
+
+    /** Returns whether the frame had marks. */
+    boolean acknowledgeIfMarks(byte[] bytes, LongConsumer each) {
+        Reader frame = Reader.of(bytes);
+        MessageType type = MessageType.read(frame);
+        if (type != MessageType.SHARD_MARK && type != MessageType.PACKED_MARK) return false;
+        ShardMarkMessage marks = new ShardMarkMessage().read(type, frame.u16(), frame);
+        Arrays.stream(marks.refs(), 0, marks.count()).forEach(each);
+        fromOtherShard(
+                MessageType.SHARD_MARK_ACK,
+                new Writer().u16(OTHER_SHARD).i64(marks.cycle()).i64(marks.token()));
+        return true;
     }
 
     @Override

@@ -54,6 +54,7 @@ public final class ScaleSimulation {
             MessageType.MARK,
             MessageType.MARK_ACK,
             MessageType.SHARD_MARK,
+            MessageType.PACKED_MARK,
             MessageType.SHARD_MARK_ACK);
 
     private final World world = new World(null);

@@ -34,7 +34,7 @@ class OutOfRoomSceneTest {
     @ValueSource(longs = {1, 2, 3})
     void aSlowCycle(long seed) {
         try (PlannerScene scene = new PlannerScene(seed, 1.64)) {
-            scene.net.drop(frame -> frame.type() == MessageType.SHARD_MARK);
+            scene.net.drop(frame -> frame.isOfKind(MessageType.SHARD_MARK));
             String refusal = fill(scene, Cause.SLOW_CYCLE, () -> {});
             assertTrue(refusal.contains("slow cycle"), refusal);
         }

@@ -13,7 +13,7 @@ class StalledMarkTest {
     @Test
     void theWaitForLostMarksEarnsNoRest() {
         try (PlannerScene scene = new PlannerScene(1, 4)) {
-            Runnable heal = scene.net.drop(frame -> frame.type() == MessageType.SHARD_MARK);
+            Runnable heal = scene.net.drop(frame -> frame.isOfKind(MessageType.SHARD_MARK));
             assertTrue(scene.world.runUntil(() -> hasMarkedFor(scene, 5000), 60 * SECOND));
             heal.run();
             long stalled = scene.cluster.fullCycles() + 1;

@@ -65,6 +65,7 @@ public enum MessageType implements Coded {
 
     // Between shards, and from the coordinator to them. The classes of the last three are with the code that runs them.
     SHARD_MARK(25, Sender.NODE),
+    PACKED_MARK(93, Sender.NODE),
     SHARD_MARK_ACK(26, Sender.NODE),
     MOVE(27, Sender.NODE),
     MOVE_ACK(28, Sender.NODE),

@@ -20,6 +20,10 @@ import org.jspecify.annotations.Nullable;
 /** G4: one leader's marks for other shards in one cycle, batched by destination and resent until acknowledged. */
 final class MarkOutbox {
     private static final int BATCH_REFS = 1024;
+
+    /** A smaller frame costs little more than its header, so it is neither packed nor worth a probe. */
+    private static final int MAX_FEW_REFS = 64;
+
     private static final int BATCHES_IN_FLIGHT = 16;
 
     /**
@@ -35,8 +39,10 @@ final class MarkOutbox {
 
     private static final int MAX_DOUBLINGS = 2;
 
-    /** A slow shard hears every leader's repeats, which slow it further. So the more there are, the longer each waits. */
+    /** A slow shard hears every leader's repeats, which slow it further. So the more there are, the longer each may wait. */
     private static final int DESTINATIONS_PER_PATIENCE = 64;
+
+    private static final int PATIENCE_ROUND_TRIPS = 4;
 
     private static final int SHORT_FRAME_BYTES = 272;
     private static final int SPARE_FRAMES = 256;
@@ -92,12 +98,27 @@ final class MarkOutbox {
     private long shortBatchesPaidToNs;
     private long nextResendCheckNs;
 
+    /** Numbers the frames in the order of their sending. */
+    private long frames;
+
+    /** Smoothed, over all destinations. */
+    private long roundTripNs;
+
+    // For the log.
+    private long sentRefs;
+    private long resentRefs;
+    private long lastAcknowledgedNs;
+    private int lastToAcknowledge;
+
     private static final class MarkBatch {
         final long token;
         final Writer frame;
 
         int refs;
         boolean isDeferred;
+        long firstSending;
+        long latestSending;
+        long sentNs;
 
         MarkBatch(long token, Writer frame) {
             this.token = token;
@@ -113,6 +134,13 @@ final class MarkOutbox {
         boolean isFilled;
         int doublings;
         long lastProgressNs;
+
+        /** The latest sending that is known to have arrived. What is in flight from before it has been overtaken, and is probably lost. */
+        long answeredSending;
+
+        /** A batch with no marks, if one is unanswered. */
+        @Nullable
+        MarkBatch probe;
 
         Destination(int shard) {
             this.shard = shard;
@@ -137,6 +165,8 @@ final class MarkOutbox {
         this.counters = counters;
         this.shortBatchesPaidToNs = nowNs - SHORT_BATCH_BURST * SHORT_BATCH_GAP_NS;
         this.nextResendCheckNs = nowNs;
+        this.lastAcknowledgedNs = nowNs;
+        this.roundTripNs = resendNs;
     }
 
     boolean isEmpty() {
@@ -206,11 +236,22 @@ final class MarkOutbox {
     boolean acknowledge(int shard, long token, long nowNs) {
         Destination to = shard < byShard.length ? byShard[shard] : null;
         if (to == null) return false;
+        if (to.probe != null && to.probe.token == token) {
+            to.answeredSending = Math.max(to.answeredSending, to.probe.firstSending);
+            to.probe = null;
+            resendOvertaken(to, 0, nowNs);
+            return false;
+        }
         for (Iterator<MarkBatch> batches = to.inFlight.iterator(); batches.hasNext(); ) {
             MarkBatch batch = batches.next();
             if (batch.token != token) continue;
             batches.remove();
             if (spareFrames.size() < SPARE_FRAMES) spareFrames.add(batch.frame);
+            if (batch.latestSending == batch.firstSending) roundTripNs += (nowNs - batch.sentNs - roundTripNs) / 16;
+            to.answeredSending = Math.max(to.answeredSending, batch.firstSending);
+            if (to.probe != null && to.probe.firstSending < to.answeredSending) to.probe = null;
+            lastAcknowledgedNs = nowNs;
+            lastToAcknowledge = shard;
             unacknowledged -= batch.refs;
             unacknowledgedBatches--;
             if (isFlushing() && token - flushToken < 0) unflushedBatches--;
@@ -275,32 +316,81 @@ final class MarkOutbox {
     private boolean sendFirst(Destination to, boolean defers, long nowNs) {
         MarkBatch batch = to.unsent.remove();
         if (to.unsent.isEmpty()) open[to.shard] = null;
-        ShardMarkMessage.end(batch.frame);
+        if (batch.refs > MAX_FEW_REFS && routes.map().protocol() >= ShardMarkMessage.PACKED_SINCE_PROTOCOL)
+            ShardMarkMessage.endPacked(batch.frame);
+        else ShardMarkMessage.end(batch.frame);
         if (to.inFlight.isEmpty()) to.lastProgressNs = nowNs;
         to.inFlight.add(batch);
         batch.isDeferred = defers && batch.frame.length() <= Link.MAX_DEFERRED_BYTES;
         if (!batch.isDeferred) batchesInFlight++;
         counters.marksSent += batch.refs;
-        transmit(to, batch, batch.isDeferred);
+        sentRefs += batch.refs;
+        transmit(to, batch, batch.isDeferred, nowNs);
         return batch.isDeferred;
     }
 
     private void resendOverdue(long nowNs) {
         nextResendCheckNs = nowNs + resendNs / 4;
-        long patienceNs = resendNs * (1 + destinations.size() / DESTINATIONS_PER_PATIENCE);
+        long longestNs = resendNs * (1 + destinations.size() / DESTINATIONS_PER_PATIENCE);
+        long patienceNs = Math.clamp(PATIENCE_ROUND_TRIPS * roundTripNs, resendNs, longestNs);
         for (Destination to : destinations) {
-            if (to.inFlight.isEmpty() || nowNs - to.lastProgressNs < patienceNs << to.doublings) continue;
+            if (to.inFlight.isEmpty()) continue;
+            resendOvertaken(to, patienceNs, nowNs);
+            if (nowNs - to.lastProgressNs < patienceNs << to.doublings) continue;
             to.doublings = Math.min(MAX_DOUBLINGS, to.doublings + 1);
             to.lastProgressNs = nowNs;
-            for (MarkBatch batch : to.inFlight) transmit(to, batch, false);
             // In case the guess is dead: any other member will answer with a redirect, or as the new leader.
-            routes.sendToOthers(to.shard, to.inFlight.getFirst().frame);
+            routes.sendToOthers(to.shard, ask(to, nowNs).frame);
         }
     }
 
-    private void transmit(Destination to, MarkBatch batch, boolean defers) {
+    /**
+     * A silent shard is more often slow than short of a frame, and to send it all again would bury it. So, as in TCP's RACK-TLP, an
+     * empty batch goes behind the others, and only those that it overtakes are sent again. Returns a small batch that has gone.
+     */
+    private MarkBatch ask(Destination to, long nowNs) {
+        if (to.inFlight.stream().allMatch(batch -> batch.refs <= MAX_FEW_REFS)) {
+            for (MarkBatch batch : to.inFlight) transmit(to, batch, false, nowNs);
+            return to.inFlight.getFirst();
+        }
+        MarkBatch probe = to.probe;
+        if (probe == null) {
+            long token = nextToken++;
+            probe = new MarkBatch(token, ShardMarkMessage.begin(new Writer(), to.shard, source, cycle, token, 0));
+            to.probe = probe;
+        }
+        transmit(to, probe, false, nowNs);
+        return probe;
+    }
+
+    /** @param ageNs a younger one may only have taken a slower way */
+    private void resendOvertaken(Destination to, long ageNs, long nowNs) {
+        for (MarkBatch batch : to.inFlight) {
+            if (batch.latestSending >= to.answeredSending || nowNs - batch.sentNs < ageNs) continue;
+            to.lastProgressNs = nowNs;
+            transmit(to, batch, false, nowNs);
+        }
+    }
+
+    private void transmit(Destination to, MarkBatch batch, boolean defers, long nowNs) {
+        batch.latestSending = ++frames;
+        batch.sentNs = nowNs;
+        if (batch.firstSending == 0) batch.firstSending = frames;
+        else resentRefs += batch.refs;
         Link link = routes.toLeader(to.shard);
         if (link != null && defers) link.defer(batch.frame);
         else if (link != null) link.send(batch.frame);
+    }
+
+    /** For the log, with times in milliseconds from then. */
+    String describe(long sinceNs) {
+        return "It sent %d marks, and %d again, in %d frames with a round trip of %d. The last to acknowledge was shard %d, at %d"
+                .formatted(
+                        sentRefs,
+                        resentRefs,
+                        frames,
+                        roundTripNs / 1_000_000,
+                        lastToAcknowledge,
+                        (lastAcknowledgedNs - sinceNs) / 1_000_000);
     }
 }

@@ -15,6 +15,7 @@ import io.driftwood.platform.Loop;
 import io.driftwood.platform.MemoryBudget;
 import io.driftwood.storage.SteppedLoop;
 import io.driftwood.wire.ClusterMap;
+import io.driftwood.wire.MessageType;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.OutageBoundary;
 import io.driftwood.wire.Reader;
@@ -194,8 +195,7 @@ final class MarkCost {
 
         void turn() {
             for (Reader frames = new Reader().wrap(inbox.array(), 0, inbox.length()); frames.hasMore(); ) {
-                frames.skip(3);
-                marks.read(frames);
+                marks.read(MessageType.read(frames), frames.u16(), frames);
                 LeaderCollector source = leader(marks.source()).collector;
                 long cycle = marks.cycle();
                 long token = marks.token();

@@ -158,7 +158,8 @@ public final class FaultInjector {
         if (step != null && random.chance(commitAmbushPercent.getOrDefault(step, 0))) ambush(step, frame);
         if (step == CommitStep.DELIVER && atTrace.size() < 2 && random.chance(holdPercent)) holdUntilTrace(frame);
         if (type == MessageType.CYCLE) watchCycle();
-        boolean isOfCycle = type == MessageType.CYCLE || type == MessageType.ROOTS || type == MessageType.SHARD_MARK;
+        boolean isOfCycle =
+                type == MessageType.CYCLE || type == MessageType.ROOTS || frame.isOfKind(MessageType.SHARD_MARK);
         if (isOfCycle && active.size() < MAX_ACTIVE_FAULTS && random.chance(stallPercent))
             network.stall(random.spread(3 * MS, 100 * MS));
         if (type == MessageType.MOVE && active.size() < MAX_ACTIVE_FAULTS && random.chance(strandPercent))

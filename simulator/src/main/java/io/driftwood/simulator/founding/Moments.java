@@ -51,7 +51,7 @@ final class Moments {
             case MOVE, MOVE_ACK -> 300;
             case DELIVER, DELIVER_ACK, FILLED -> 150;
             case REPLY -> shadows.haveNoTransactions() ? 3 : 200;
-            case SHARD_MARK -> 10;
+            case SHARD_MARK, PACKED_MARK -> 10;
             default -> 0;
         };
         if (perMille == 0 || random.nextInt(1000) >= perMille) return;

@@ -112,7 +112,7 @@ public final class StagedRace {
 
     private static boolean isMarkOf(long ref, FrameInFlight frame) {
         byte[] bytes = frame.bytes();
-        return frame.type() == MessageType.SHARD_MARK
+        return frame.isOfKind(MessageType.SHARD_MARK)
                 && IntStream.rangeClosed(0, bytes.length - Long.BYTES).anyMatch(at -> Bytes.i64(bytes, at) == ref);
     }
 

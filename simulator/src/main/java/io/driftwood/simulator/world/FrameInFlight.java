@@ -49,9 +49,11 @@ public record FrameInFlight(SimulatedHost from, SimulatedHost to, byte[] bytes) 
         return MessageType.of(bytes[start()]);
     }
 
-    /** For a fault that aims at frames of one type. A program's marks are of two. */
+    /** For a fault that aims at frames of one type. A program's marks are of two, and so are a shard's. */
     public boolean isOfKind(MessageType kind) {
-        return type() == kind || (kind == MessageType.MARK && type() == MessageType.GATHER);
+        return type() == kind
+                || (kind == MessageType.MARK && type() == MessageType.GATHER)
+                || (kind == MessageType.SHARD_MARK && type() == MessageType.PACKED_MARK);
     }
 
     public int group() {
