@@ -10,6 +10,9 @@ final class Loan implements BooleanSupplier, Runnable {
     /** It waits so many steps in a row for the heap, which is some hundreds of microseconds if the thread has nothing else to do. */
     private static final int MAX_WAITS = 8192;
 
+    /** However large its batch, a loan holds no more edges than this, since the loop hands on the remote ones all at once. */
+    private static final int MAX_EDGES = 5 << 15;
+
     /** What the wavefront took before it was lent. */
     final long residentBytes;
 
@@ -64,7 +67,8 @@ final class Loan implements BooleanSupplier, Runnable {
 
     private boolean step() {
         // Copying comes first, so that there is something else to do while the loop changes the heap.
-        boolean copies = workLeft > 0 && front.copied < front.narrow && !wasShutOut();
+        boolean hasRoom = workLeft > 0 && front.edgeCount + front.remoteCount < MAX_EDGES;
+        boolean copies = hasRoom && front.copied < front.narrow && !wasShutOut();
         if (copies && copy()) return true;
         if (front.edgeCount > 0) {
             front.follow(stepWork, null);

@@ -4,7 +4,8 @@ package io.driftwood.gc.shard;
  * Decides how much a leader traces in each turn. Work is counted in objects and references visited.
  *
  * <p>A request passes through many turns, and waits for a slice in each. So a trace is spread as thinly as will keep up with
- * allocation. A loop that has time to spare takes more turns, with the least slice in each.
+ * allocation. A loop that has time to spare takes more turns, with the least slice in each. But it sleeps until a loan is paid for, since
+ * such turns would do nothing, and the machine's other processes may want the core.
  */
 final class SlicePacer {
     /** With two or three references in an object, the heap is marked by the time that it has grown by a seventh. */
@@ -12,6 +13,12 @@ final class SlicePacer {
 
     /** However little is allocated, a trace gets about a twentieth of the loop's time. */
     private static final long NS_PER_MIN_WORK = 400;
+
+    /** G15: a loan is paid for at this rate besides, which is about what empty turns would add. */
+    private static final long NS_PER_REPAID_WORK = 700;
+
+    /** A smaller debt takes only a few turns, and is not worth a timer. */
+    private static final long MIN_DEBT_TO_SLEEP = 1024;
 
     /** References are leased in bursts, so the work that they bring is spread over about this long. */
     private static final long SMOOTHING_NS = 20_000_000;
@@ -38,6 +45,9 @@ final class SlicePacer {
     /** Below zero while a loan has yet to be paid for. */
     private long credit;
 
+    /** How far the trace is behind the least pace. */
+    private long late;
+
     private long allocated;
     private long startNs;
     private long endNs;
@@ -57,6 +67,8 @@ final class SlicePacer {
         allocated = allocatedNow;
         long elapsedNs = nowNs - startNs;
         long due = Math.max(owed * Math.min(elapsedNs, SMOOTHING_NS) / SMOOTHING_NS, elapsedNs / NS_PER_MIN_WORK);
+        if (wasTracing) late += elapsedNs / NS_PER_MIN_WORK;
+        if (isInDebt()) credit = isLate() ? 0 : Math.min(0, credit + elapsedNs / NS_PER_REPAID_WORK);
         long earned = Math.min(due, MAX_CREDIT - credit);
         credit += earned;
         owed = Math.max(0, owed - earned);
@@ -74,10 +86,24 @@ final class SlicePacer {
      * G15: how many objects a loan should have, or 0 for no loan. Credit gathers while one is away, so the longer that takes,
      * the larger the next. If even the largest can't keep up, the loop does the rest itself. That makes every request
      * slower, so the second thread may first fall some way behind, as it often does for a moment.
+     *
+     * <p>On a machine that is short of time, most of a loan goes in the two threads' waiting for their cores, one after the other. The
+     * whole cluster waits for that mark, so one that is late takes far fewer loans, and larger.
      */
     int loanObjects(int heapObjects) {
         if (credit == MAX_CREDIT && backlog() >= heapObjects / TOLERATED_PART) return 0;
-        return Math.max(MIN_LOAN_OBJECTS, Math.clamp(credit / 2, sliceWork / 8, sliceWork / 2));
+        int objects = isLate() ? 2 * sliceWork : Math.clamp(credit / 2, sliceWork / 8, sliceWork / 2);
+        return Math.max(MIN_LOAN_OBJECTS, objects);
+    }
+
+    private boolean isLate() {
+        return late > MAX_CREDIT;
+    }
+
+    /** About how long until time alone has paid for the last loan, or 0 if that is not worth sleeping for. */
+    long restNs() {
+        if (credit > -MIN_DEBT_TO_SLEEP) return 0;
+        return -credit * NS_PER_MIN_WORK * NS_PER_REPAID_WORK / (NS_PER_MIN_WORK + NS_PER_REPAID_WORK);
     }
 
     /** G15. A loan's work is paid for as if the loop had done it, or a short turn would begin one whatever had been allocated. */
@@ -93,6 +119,7 @@ final class SlicePacer {
     void end(int work, int lentWork, boolean isTracing, long nowNs) {
         long left = isInDebt() ? Math.min(0, credit + work) : Math.max(0, credit - work);
         credit = isTracing ? left - lentWork : 0;
+        late = isTracing ? Math.max(0, late - work - lentWork) : 0;
         if (!isTracing) owed = 0;
         wasTracing = isTracing;
         endNs = nowNs;

@@ -46,6 +46,37 @@ class SlicePacerTest {
         assertFalse(pacer.isInDebt());
     }
 
+    @Test
+    void aLoopMaySleepUntilALoanIsPaidFor() {
+        pacer.end(pacer.begin(0, 0), 25_600, true, 0);
+        long restNs = pacer.restNs();
+        assertEquals(6500 * US, (double) restNs, 100 * US);
+        pacer.end(pacer.begin(0, restNs), 0, true, restNs);
+        assertFalse(pacer.isInDebt());
+    }
+
+    @Test
+    void loansThatEachTakeLongStillKeepTheLeastPace() {
+        assertTrue(lendUntilScanned(5_000_000, 120_000 * US) < 6_500_000 * US);
+    }
+
+    @Test
+    void quickLoansStaySmall() {
+        lendUntilScanned(5_000_000, 2000 * US);
+        assertEquals(8192, pacer.loanObjects(5_000_000));
+    }
+
+    /** Returns how long that took. */
+    private long lendUntilScanned(int objects, long loanNs) {
+        for (int left = objects; left > 0; nowNs += loanNs) {
+            pacer.begin(0, nowNs);
+            int lent = pacer.isInDebt() ? 0 : pacer.loanObjects(objects);
+            pacer.end(0, 3 * lent, true, nowNs);
+            left -= lent;
+        }
+        return nowNs;
+    }
+
     /** One second of an endless trace, in which references are leased every 10 ms. */
     private IntSummaryStatistics run(long turnNs, int allocationsPerMs, int nsPerWork) {
         var slices = new IntSummaryStatistics();
