@@ -161,3 +161,12 @@ Five nodes share each of 200 machines of 4 cores, since the tunnel of one machin
 
 It too is written first. The third run's misses came in spells, in each of which one starved machine was swamped by the others' pings. That is mended in the simulator, and slow machines should now lose their leads.
 **Is the whole rate now done at full size, on the code that is to be released?** The machines, steps and faults are the third run's, without the backup, which no machine there can hold.
+
+### The sixth
+
+It too is written first. Packets, blanks, shedding and marks have been changed on the simulator's word, which has no tunnel. **Do those changes gain on real machines, and does any harm?**
+The smallest cluster that has relay groups and scarce packets is of 100 nodes, on 50 machines of 4 cores, with 30 planners on 15 more. The old build and the new run on it in turn.
+
+### The seventh
+
+It too is written first. **Is the whole rate now done at full size with no failed call from a planner that was not starved, what do the three faults cost, and is the audit right after them?** The machines are as in the last run.
