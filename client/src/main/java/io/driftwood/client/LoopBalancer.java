@@ -1,6 +1,7 @@
 package io.driftwood.client;
 
 import io.driftwood.client.internal.threads.LoopDemand;
+import io.driftwood.platform.PacketPrice;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -57,7 +58,8 @@ final class LoopBalancer {
         double most = Collections.max(busy);
         double least = Collections.min(busy);
         if (most - least > UNEVEN) first.all.moveShift(busy.indexOf(most), busy.indexOf(least));
-        use(demand.review(busy.size(), busy.stream().mapToDouble(share -> share).sum()));
+        boolean areScarce = first.program.router.packetPrice() == PacketPrice.SCARCE;
+        use(demand.review(busy.size(), busy.stream().mapToDouble(share -> share).sum(), areScarce));
         reviewLater();
     }
 

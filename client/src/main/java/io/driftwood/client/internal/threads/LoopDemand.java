@@ -20,6 +20,12 @@ public final class LoopDemand {
 
     private static final int PERIODS_TO_SHRINK = 20;
 
+    // Where packets are scarce, a further loop has hundreds of sessions to open, nearly doubles the packets, and takes
+    // half as much
+    // again for the same calls. To catch up after a stall is no reason for that (journal/planner-among-shards.md).
+    private static final int SCARCE_PERIODS_TO_GROW = 20;
+    private static final double SCARCE_UPKEEP = 0.4;
+
     private final int least;
     private final int most;
     private int crowdedPeriods;
@@ -35,13 +41,17 @@ public final class LoopDemand {
      * Returns how many should be in use for the next period.
      *
      * @param busy the shares of the last period for which each of those in use was busy, added up
+     * @param areScarce whether packets are (N3)
      */
-    public int review(int inUse, double busy) {
+    public int review(int inUse, double busy, boolean areScarce) {
         crowdedPeriods = busy > CROWDED * inUse ? crowdedPeriods + 1 : 0;
-        if (crowdedPeriods == PERIODS_TO_GROW) return startAgainWith(inUse + 1);
+        if (crowdedPeriods >= (areScarce ? SCARCE_PERIODS_TO_GROW : PERIODS_TO_GROW)) return startAgainWith(inUse + 1);
         busySum += busy;
         if (++periods < PERIODS_TO_SHRINK) return inUse;
-        return startAgainWith(busySum / periods - UPKEEP < ROOMY * (inUse - 1) ? inUse - 1 : inUse);
+        boolean hasOneTooMany = busySum / periods - (areScarce ? SCARCE_UPKEEP : UPKEEP) < ROOMY * (inUse - 1);
+        busySum = 0;
+        periods = 0;
+        return hasOneTooMany ? startAgainWith(inUse - 1) : inUse;
     }
 
     private int startAgainWith(int wanted) {

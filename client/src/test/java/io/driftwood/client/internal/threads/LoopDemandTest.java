@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 class LoopDemandTest {
     private final LoopDemand demand = new LoopDemand(1, 4);
     private int inUse = 1;
+    private boolean arePacketsScarce;
 
     @Test
     void loopsFollowTheLoadUpAndDownWithinTheirBounds() {
@@ -37,6 +38,24 @@ class LoopDemandTest {
     }
 
     @Test
+    void wherePacketsAreScarceOnlyAWholeSecondWithNoTimeToSpareAddsALoop() {
+        arePacketsScarce = true;
+        for (int stall = 0; stall < 10; stall++) {
+            assertEquals(1, after(19, 5));
+            assertEquals(1, after(4, 0.6));
+        }
+        assertEquals(2, after(20, 5));
+    }
+
+    @Test
+    void wherePacketsAreScarceALoopThatIsMostlyUpkeepIsGivenUp() {
+        arePacketsScarce = true;
+        assertEquals(2, after(200, 1.3));
+        for (int i = 0; i < 40 && inUse == 2; i++) after(1, 1.05);
+        assertEquals(1, inUse);
+    }
+
+    @Test
     void onlyLoopsThatAreOnDutyGetScopesAndEachItsShare() {
         Rota<String> rota = new Rota<>("a");
         rota.add("b");
@@ -53,7 +72,7 @@ class LoopDemandTest {
 
     /** @param load how many loops it would keep busy all the time */
     private int after(int periods, double load) {
-        for (int i = 0; i < periods; i++) inUse = demand.review(inUse, Math.min(load, inUse));
+        for (int i = 0; i < periods; i++) inUse = demand.review(inUse, Math.min(load, inUse), arePacketsScarce);
         return inUse;
     }
 }
