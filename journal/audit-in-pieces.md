@@ -35,6 +35,21 @@ The checks are the same: the order's read with its checksums and links, each par
 **The drain** told 120 planners to leave one after another, and then asked for a cycle at once, which could not free what they still held. Now all are told together, and it waits up to 15 s for them to go. It still takes a cycle or two.
 Opening the book reads its 70 branches one after another, twice after the load and twice for the audit, which I reckon at 7 s each. That is the list's `findPages`, and was left.
 
+## Measured
+
+Four nodes and four planners on a quiet machine of 32 cores, with `--delay 25` and 320,000 orders. The builds ran in turn, three times each. The changes to the audit were timed only together, and none of this has been run at full size.
+
+| seconds | `b3307e1d` | `228e13b8` |
+|---|---|---|
+| the audit, with connecting and leaving | 18.6, 18.8, 18.9 | **9.0, 9.6, 9.2** |
+| the load | 17.2, 17.3, 17.6 | **25.0, 25.3, 25.2** |
+| the drain | 2.7, 2.9, 3.0 | 3.0, 2.9, 2.9 |
+
+The load was slower, since so small a book was cut into pieces of 4 pages, and a planner had 12 pages in flight where it had had 16. It now has up to 24. With that, and 120,000 orders, it took 14.7 s against 15.9.
+
+That figure and these are rough: single runs on four shared cores. With no delay, the audit of 750,000 orders took 10 s against 19. With one of three planners stopped for good in its third second, and another stopped for four fifths of each second,
+it took 20 s with 4 repeats, against 15 s with no fault. It found every plan once, and the heap drained exactly when the stopped one's lease ended. `AuditInPiecesTest` kills a planner, and has two damaged orders found once each.
+
 ## What failed
 
 - I expected a batch with a migrated part to be a bad argument. It is a conflict, and the first run gave up.

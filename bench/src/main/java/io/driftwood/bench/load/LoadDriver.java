@@ -47,7 +47,7 @@ public final class LoadDriver implements AutoCloseable {
     private static final int PAGES_TO_LOAD = 8;
 
     private static final int PAGES_TO_AUDIT = 32;
-    private static final int LEAST_PIECES_PER_WORKER = 8;
+    private static final int LEAST_AUDITS_PER_WORKER = 8;
     private static final int WRONGS_SHOWN = 20;
     private static final Duration PIECE_PATIENCE = Retry.LIMIT.plusMinutes(1);
 
@@ -188,16 +188,16 @@ public final class LoadDriver implements AutoCloseable {
 
     /** No piece is given twice: a slow planner's late write could undo a replan. */
     public void load(OrderBook book, Consumer<Progress> progress) throws InterruptedException {
+        // A page takes the same round trips in any piece, so smaller pieces would only put fewer in flight.
         // With owners, the number of shares decides where the plans go.
-        int count = book.workload().owners() ? workers.size() : pieces(book, PAGES_TO_LOAD);
+        int count = book.workload().owners() ? workers.size() : pieces(book, PAGES_TO_LOAD, Pieces.AT_ONCE);
         handOut(false, count, progress, _ -> {});
         ask(new ControlMessage.FindPages());
     }
 
-    private int pieces(OrderBook book, int mostPages) {
+    private int pieces(OrderBook book, int mostPages, int leastPerWorker) {
         long pages = Audit.pages(book);
-        return (int) Math.min(
-                pages, Math.max(Math.ceilDiv(pages, mostPages), (long) LEAST_PIECES_PER_WORKER * workers.size()));
+        return (int) Math.min(pages, Math.max(Math.ceilDiv(pages, mostPages), (long) leastPerWorker * workers.size()));
     }
 
     /** @param reports is given the first answer for each piece, and all that is reported besides answers */
@@ -381,7 +381,7 @@ public final class LoadDriver implements AutoCloseable {
         AuditFindings findings = new AuditFindings();
         Map<Integer, String> suspected = new HashMap<>();
         Set<Integer> counted = new HashSet<>();
-        handOut(true, pieces(book, PAGES_TO_AUDIT), progress, report -> {
+        handOut(true, pieces(book, PAGES_TO_AUDIT, LEAST_AUDITS_PER_WORKER), progress, report -> {
             if (report instanceof ControlMessage.PieceDone done) {
                 AuditFindings piece = AuditFindings.fromBytes(done.answer());
                 findings.merge(piece);
