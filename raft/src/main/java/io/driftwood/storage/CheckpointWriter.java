@@ -1,6 +1,5 @@
 package io.driftwood.storage;
 
-import io.driftwood.wire.Bytes;
 import io.driftwood.wire.Invariants;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
@@ -25,17 +24,12 @@ public final class CheckpointWriter {
     private final CheckpointStore store;
     private final int group;
     private final String name;
-    private final long salt;
     private final long index;
     private final long term;
     private final byte[] metadata;
-    private final FileFormat format = new FileFormat();
-    private final byte[] header = new byte[CheckpointFile.CHUNK_HEADER_BYTES];
-    private ByteBuffer page;
-    private long pageOffset;
-    private int pageFilled = FileFormat.STAMP_BYTES;
-    private long savedBytes;
-    private int chunks;
+    private final CheckpointPages pages;
+    private boolean isLent;
+    private long writtenBytes;
     private int pagesInFlight;
     private State state = State.OPEN;
     private @Nullable String failure;
@@ -49,9 +43,7 @@ public final class CheckpointWriter {
         this.metadata = metadata;
         long bytes = lastBytes + store.pageBytes;
         name = store.budget.isTight() ? store.files.takeNearest(bytes) : store.files.takeOwnOrNearest(group, bytes);
-        salt = store.loop.random().nextLong();
-        page = store.takePage();
-        format.putStamp(page);
+        pages = new CheckpointPages(store);
     }
 
     /** S9. Keeps room for a file of this size, from now until it is finished or abandoned. */
@@ -76,31 +68,33 @@ public final class CheckpointWriter {
 
     /** The same, for a chunk that another member has packed. */
     public int write(Packed stored) {
-        int length = stored.unpackedBytes();
-        Invariants.check(
-                state == State.OPEN && length <= CheckpointFile.MAX_CHUNK_BYTES, "a chunk fits an open checkpoint");
+        Invariants.check(state == State.OPEN, "chunks go into an open checkpoint");
         if (failure != null) return 0;
-        int bytes = stored.storedBytes();
-        Bytes.putI32(header, 0, bytes < length ? -bytes : bytes);
-        Bytes.putI32(header, 4, format.checksum(stored.array(), stored.offset(), bytes, salt + chunks++));
-        put(header, 0, header.length);
-        put(stored.array(), stored.offset(), bytes);
-        savedBytes += length - bytes;
-        return header.length + bytes;
+        expectChunks(stored.storedBytes());
+        int bytes = pages.add(stored);
+        flush();
+        return bytes;
     }
 
-    private void put(byte[] bytes, int offset, int length) {
-        for (int done = 0; done < length; ) {
-            if (pageFilled == store.pageBytes) {
-                writePage(false);
-                page = store.takePage();
-                pageOffset += pageFilled;
-                pageFilled = 0;
-            }
-            int count = Math.min(length - done, store.pageBytes - pageFilled);
-            page.put(pageFilled, bytes, offset + done, count);
-            pageFilled += count;
-            done += count;
+    /**
+     * In place of {@link #write}, for chunks that are added on another thread. While that has the pages, the loop may only ask how the
+     * writes are going, or abandon the checkpoint. In between it calls {@link #flush}.
+     */
+    public CheckpointPages pages() {
+        isLent = true;
+        return pages;
+    }
+
+    /** Has pages ready for about so many more bytes, which spares making new ones. */
+    public void expectChunks(int bytes) {
+        while (pages.empty.size() < (pages.openBytes + bytes) / store.pageBytes) pages.empty.add(store.takePage());
+    }
+
+    /** Begins to write the pages that are full. */
+    public void flush() {
+        while (!pages.full.isEmpty()) {
+            if (failure == null) writePage(pages.full.remove(), store.pageBytes, false);
+            else store.giveBack(pages.full.remove());
         }
     }
 
@@ -110,23 +104,30 @@ public final class CheckpointWriter {
      */
     public void finish(Consumer<@Nullable StoredCheckpoint> callback) {
         Invariants.check(state == State.OPEN, "a checkpoint is finished once");
+        flush();
         state = State.FINISHING;
         whenFinished = callback;
-        writePage(true);
+        pages.empty.forEach(store::giveBack);
+        writePage(pages.open, pages.openBytes, true);
     }
 
     /** Gives up, even after {@link #finish}, whose callback then never comes. After that callback it does nothing. */
     public void abandon() {
         if (state == State.CLOSED || state == State.ABANDONING) return;
-        if (state == State.OPEN) store.giveBack(page);
+        // Another thread may be filling them, and must not write into the next checkpoint.
+        if (state == State.OPEN && !isLent) {
+            store.giveBack(pages.open);
+            pages.empty.forEach(store::giveBack);
+        }
         state = State.ABANDONING;
         settle();
     }
 
-    private void writePage(boolean sync) {
-        ByteBuffer written = page;
-        int padded = FileFormat.roundUp(pageFilled, store.disk.blockBytes());
-        FileFormat.zero(written, pageFilled, padded);
+    private void writePage(ByteBuffer written, int bytes, boolean sync) {
+        int padded = FileFormat.roundUp(bytes, store.disk.blockBytes());
+        FileFormat.zero(written, bytes, padded);
+        long pageOffset = writtenBytes;
+        writtenBytes += bytes;
         pagesInFlight++;
         store.disk.write(Disk.IoQueue.BULK, name, pageOffset, written.limit(padded), sync, (@Nullable String why) -> {
             pagesInFlight--;
@@ -150,13 +151,13 @@ public final class CheckpointWriter {
         } else if (abandoned) {
             store.files.giveBack(name, group);
         } else {
-            long bytes = pageOffset + pageFilled;
+            long bytes = writtenBytes;
             store.health.report(DiskHealth.Part.CHECKPOINTS, null);
             // The file may have held a far larger checkpoint before.
-            long endBytes = pageOffset + store.pageBytes;
+            long endBytes = bytes - pages.openBytes + store.pageBytes;
             store.disk.shrink(name, store.budget.isTight() ? endBytes : 2 * endBytes, _ -> {});
             store.disk.mark(name, MeteredDisk.Use.KEPT);
-            var file = new CheckpointFile(name, salt, bytes, bytes + savedBytes, chunks, index, term, metadata);
+            var file = new CheckpointFile(name, pages.salt, bytes, bytes + pages.savedBytes, pages.chunks, index, term, metadata);
             whenFinished.accept(new StoredCheckpoint(store, group, file));
         }
     }
