@@ -244,6 +244,14 @@ final class ShardLeader {
         to.send(new MoveAckMessage(state.heap.shard(), move.id(), move.stage(), copy).frame(out, move.source()));
     }
 
+    /** What rides in any entry goes in this one too, or it would wait for one that the turn's end does not make. */
+    void propose() {
+        if (founding.isDormant()) return;
+        arrivals.endTurn();
+        deliveries.endTurn();
+        log.flush();
+    }
+
     void endTurn() {
         if (founding.isDormant()) {
             log.flush();

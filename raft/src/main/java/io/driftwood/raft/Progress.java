@@ -236,6 +236,11 @@ final class Progress {
         return more;
     }
 
+    /** Only what an open pipeline takes. All else waits for {@link #advance}. */
+    void sendNewEntries() {
+        if (successor == null && state == State.REPLICATE && nextIndex > log.baseIndex()) replicate(true);
+    }
+
     /** The log can grow by two appends in every turn, so a learner that is to gain needs twice as much. */
     private boolean replicate(boolean urgent) {
         for (int appends = isVoter() ? 2 : 4 * CATCH_UP_FRACTION; appends > 0; appends--)

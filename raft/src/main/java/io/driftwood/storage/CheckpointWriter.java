@@ -157,7 +157,8 @@ public final class CheckpointWriter {
             long endBytes = bytes - pages.openBytes + store.pageBytes;
             store.disk.shrink(name, store.budget.isTight() ? endBytes : 2 * endBytes, _ -> {});
             store.disk.mark(name, MeteredDisk.Use.KEPT);
-            var file = new CheckpointFile(name, pages.salt, bytes, bytes + pages.savedBytes, pages.chunks, index, term, metadata);
+            var file = new CheckpointFile(
+                    name, pages.salt, bytes, bytes + pages.savedBytes, pages.chunks, index, term, metadata);
             whenFinished.accept(new StoredCheckpoint(store, group, file));
         }
     }

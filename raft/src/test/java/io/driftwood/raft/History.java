@@ -60,6 +60,7 @@ final class History {
         private int begunBytes;
         private boolean isInCheckpoint;
         long count;
+        int copiedChunks;
 
         Machine(Group group, LongPredicate hasTimeUntil) {
             this.hasTimeUntil = hasTimeUntil;
@@ -132,6 +133,7 @@ final class History {
 
                 @Override
                 public boolean writeChunk(Writer out, int targetBytes) {
+                    copiedChunks++;
                     out.i32(written).longs(state).reserve(300);
                     isInCheckpoint = ++written < chunks || stalled == Machine.this;
                     return isInCheckpoint;

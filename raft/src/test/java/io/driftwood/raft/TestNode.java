@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,15 @@ final class TestNode {
 
     /** How long its state machine takes over each entry. */
     long applyNs;
+
+    /** See {@link Replication#replicateThenApply}. */
+    Consumer<Replication> proposer = _ -> {};
+
+    Runnable afterEarlySend = () -> {};
+
+    /** While it is not null, what its loop offloads waits here. */
+    @Nullable
+    List<Runnable> heldOffloads;
 
     private long busyUntilNs;
     private final Cluster cluster;
@@ -91,6 +101,7 @@ final class TestNode {
         private void endTurn() {
             turnDue = false;
             if (process != this || paused) return;
+            replication.replicateThenApply(() -> proposer.accept(replication), afterEarlySend);
             boolean more = replication.endTurn();
             storage.flush();
 
@@ -128,6 +139,12 @@ final class TestNode {
                 // A disk finishes its work in order, however its speed changes.
                 lastDueNs = Math.max(lastDueNs, cluster.nowNs + delayNs + diskDelayNs);
                 cluster.after(forDisk ? lastDueNs - cluster.nowNs : delayNs, () -> owner.run(task));
+            }
+
+            @Override
+            public void offloadSteps(BooleanSupplier step, Runnable then) {
+                if (heldOffloads == null) Loop.super.offloadSteps(step, then);
+                else heldOffloads.add(() -> Loop.super.offloadSteps(step, then));
             }
 
             @Override

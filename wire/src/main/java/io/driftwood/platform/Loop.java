@@ -51,7 +51,7 @@ public interface Loop {
         schedule(0, then);
     }
 
-    /** Sends what is queued on links now, instead of at the end of this turn. What follows goes in the next turn. */
+    /** Sends what is queued on links now, instead of at the end of this turn. What follows goes at the next call, or in the next turn. */
     default void sendNow() {}
 
     /**
