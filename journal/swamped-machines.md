@@ -59,5 +59,4 @@ In [the last run](time-at-full-size.md#the-last-run) no leader's commits average
 ## What it costs, and what is left
 
 - Among 400 nodes a cut link is found in about a second, and not 0.3 s. If a relay is cut from a node and from all who could show that, its senders wait 9.5 s.
-- The budget is still a process's, though the limit is the machine's. The map has the hosts, so they could share one.
-- A swamped node has no way to ask its senders to use relays.
+- A host's nodes have since come to [share a budget, and to spare a swamped node](scarce-packets.md).

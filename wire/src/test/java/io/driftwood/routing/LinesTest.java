@@ -146,6 +146,27 @@ class LinesTest implements Loop, Network {
         assertEquals(0, sender.packets);
     }
 
+    @Test
+    void aNodeWhoseHostHasFourMoreHasItsShareOfTheBudget() {
+        List<NodeEntry> nodes = IntStream.rangeClosed(1, 100)
+                .mapToObj(id -> new NodeEntry(id, "n" + id, "host" + id % 20))
+                .toList();
+        router.identify(1);
+        router.update(new ClusterMap(1, 1, nodes, new int[] {1}, List.of(), 0));
+        keepCongested(neighbors("link", 20), 300);
+        assertEquals(1200, 1e9 / router.neighbors.budget.packetNs(nowNs), 1);
+    }
+
+    @Test
+    void wherePacketsAreScarceARelayIsPingedEveryTwoRoundTrips() {
+        PingBudget pings = router.neighbors.pings;
+        pings.review(PacketPrice.SCARCE, 20 * MS);
+        assertEquals(40 * MS, pings.relayGapNs(false));
+        assertEquals(80 * MS, pings.relayGapNs(true));
+        pings.review(PacketPrice.DEAR, 20 * MS);
+        assertEquals(10 * MS, pings.relayGapNs(true));
+    }
+
     private void answerAfter(Neighbor link, int ms) {
         long sentNs = nowNs - 1000 * MS;
         link.ponged(new PongMessage(link.number, sentNs, 0), new PacketBudget(nowNs), sentNs + ms * MS);
