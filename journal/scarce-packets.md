@@ -3,8 +3,8 @@
 **Decision.** A process that has a budget of packets also saves them: it defers deliveries and short batches of marks, and pings seldom (N8, N9). A host's nodes share a budget, and a link to a swamped node rests between packets (N2, N10).
 A program takes no relay while its frames fit its budget. A home asks who leads at only a few late shards, and looks only at the queues that have changed.
 
-Among 400 simulated nodes at 100,000 replans a second, a node sends 1,930 packets where it sent 3,480, and its loop is 9.6% busy where it was 16.2. Scaled from the real 0.35 of a core, that is **about 0.2, so the target of 0.15 is probably missed.**
-Every figure here is simulated, from one seed unless two are given. Times are p50 / p99 in ms.
+Among 400 simulated nodes at 100,000 replans a second, a node sends 1,930 packets where it sent 3,480, and its loop is 9.6% busy where it was 16.2. **The target of 0.15 of a core is missed, and [on machines](#on-machines) little of that gain showed.**
+Every other figure here is simulated, from one seed unless two are given. Times are p50 / p99 in ms.
 
 ## The count
 
@@ -13,18 +13,18 @@ Cycles are off unless a row says otherwise. Each window is 0.2 to 0.6 s, and beg
 
 | a node's packets a second, among 400 | no load | 100,000 | now | 833,000 | now |
 |---|--:|--:|--:|--:|--:|
-| for programs: replies, and relaying | 0 | 1,430 | 650 | @A | 1,700 |
-| deliveries, and their acknowledgements | 0 | 780 | 670 | @B | 760 |
-| pings and pongs, alone | 10 | 770 | 100 | @C | 370 |
-| replication, with heartbeats and confirming reads | 27 | 480 | 410 | @D | 300 |
-| who leads, and the answers | 0 | 0 | 90 | @E | 20 |
-| **all** | **47** | **3,480** | **1,930** | **@F** | **3,150** |
-| its turns; its syncs | 72; 0 | 2,830; 570 | 1,370; 540 | @G | 1,060; 520 |
-| its loop is busy | 0.3% | 16.2% | 9.6% | @H | 18.2% |
-| a planner's packets, and the pings alone among them | 35; 0 | 2,050; 390 | 2,170; 0 | @I | 3,010; 0 |
-| a replan | | 46 / 109 | 29 / 79 | @J | 89 / 179 |
+| for programs: replies, and relaying | 0 | 1,430 | 650 | 1,990 | 1,700 |
+| deliveries, and their acknowledgements | 0 | 780 | 670 | 1,430 | 760 |
+| pings and pongs, alone | 10 | 770 | 100 | 270 | 370 |
+| replication, with heartbeats and confirming reads | 27 | 480 | 410 | 320 | 300 |
+| who leads, and the answers | 0 | 0 | 90 | 200 | 20 |
+| **all** | **47** | **3,480** | **1,930** | **4,210** | **3,150** |
+| its turns; its syncs | 72; 0 | 2,830; 570 | 1,370; 540 | 1,060; 470 | 1,060; 520 |
+| its loop is busy | 0.3% | 16.2% | 9.6% | 20.4% | 18.2% |
+| a planner's packets, and the pings alone among them | 35; 0 | 2,050; 390 | 2,170; 0 | 3,040; 40 | 3,010; 0 |
+| a replan | | 46 / 109 | 29 / 79 | 92 / 349 | 89 / 179 |
 
-The real nodes sent 4,300 and 5,000, with cycles and hand-offs. Only the last column has two nodes to a budget.
+The real nodes sent 4,300 and 5,000, with cycles and hand-offs. Only the last column has two nodes to a budget. The old build was still working off the rise to 833,000, so its p99 there is not a steady one.
 
 **The wrong guess was that the cost does not depend on the load.** With none, heartbeats, ticks and polls are 47 packets and 72 turns, so they were left alone. At a light load every frame is a packet, fourteen for a replan,
 and a budget that is always spent caps that. It looks flat only between those two rates.
@@ -68,9 +68,21 @@ and the mark did not end. Now they take 48 / 211 and 45 / 210, and a cycle 1.4 s
 
 The queues are short in both seeds, and the misses show nothing. In an earlier run, whose two nodes were less slow and were so from the start, it made no difference.
 
-**The outbox.** Any news had the home go through every queue with something unacknowledged. Now that is done 50 times a second, and not in each of about 1,000 turns. @K
+**The outbox.** Any news had the home go through every queue with something unacknowledged. Now that is done 50 times a second, and not in each of about 1,000 turns. In a profile of the simulation at 833,000, that went from 16% of the nodes' code to 6%. Those two windows differed, and a simulation's caches are colder than a node's.
 
 **The ration of questions** was added after a start at 400 nodes still had 2,100 a second, since the timers follow only once acknowledgements have come. It was not timed apart from them.
+
+## On machines
+
+These are 100 real nodes, two to a machine, with hand-offs and with cycles back to back. Each build ran once, and the new one has other changes too.
+
+- At 2,083 replans a second each, a node took 0.57 of a core **before and after.** It sent 4,550 packets, since replication and links that hold 32 KiB keep to no budget. That was 14 MB, which the tunnel cuts into small segments, and no budget counts bytes.
+- At 250 each it took 0.42 against 0.44, of which the JIT had 0.09 and the loop 0.28. It sent 2,690 packets in 3,090 turns, so a turn cost 90 µs.
+
+Turns that were spaced would be 2,000 at most, so either the nodes often saw no queue, or the turns were the mark's slices. For the first, **a node now spaces its turns wherever packets are dear and its round trips are over 1.5 ms.**
+Simulated on 100 nodes at 250 each, with few stalls, that takes 3,860 turns to 1,760, and the loop from 17.3% busy to 11.7. A replan goes from 8.7 / 16.9 to 9.8 / 18.1. It has not run on machines.
+
+The busiest relay passed on five times the mean's frames, presumably because programs keep a relay until it stalls, and so gather at those that don't. That was left: to send them back to their columns would load the poorest machines again, and [have them change routes more often](slow-machines-routes.md).
 
 ## Rejected
 
@@ -94,4 +106,4 @@ Both are kept. The runs are of 40 nodes at 2,083 replans a second each.
 - There a lost delivery is repeated after up to 0.8 s, and not 0.2. A new leader of its destination is found up to 0.3 s later, or with the repeat if many are late.
 - A relay's silence is noticed up to four round trips later.
 - At 100,000 a second, 1,060 of a node's packets are replies and replication, which somebody waits for. Deliveries and their acknowledgements are 40 frames a second on each of 38 links, too few to share much.
-- Programs don't know who shares their machine.
+- Programs don't know who shares their machine, and no relay limits how many it serves.

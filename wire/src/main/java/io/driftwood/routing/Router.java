@@ -22,6 +22,7 @@ public abstract class Router implements Network {
     private static final long PERIOD_NS = 250_000_000;
     private static final long TICK_NS = 50_000_000;
     private static final long RELAYED_TICK_NS = 5_000_000;
+    private static final long FAR_ROUND_TRIP_NS = 1_500_000;
 
     final Loop loop;
     final Neighbors neighbors;
@@ -67,6 +68,14 @@ public abstract class Router implements Network {
     @Override
     public final PacketPrice packetPrice() {
         return routes.packetPrice();
+    }
+
+    /** How far apart a node's turns had better be. On a far network that adds little to a hop, even if it is not congested. */
+    public final long turnSpacingNs() {
+        PacketPrice price = packetPrice();
+        boolean isFar =
+                price == PacketPrice.DEAR && !neighbors.budget.isLifted && linkRoundTripNs() >= FAR_ROUND_TRIP_NS;
+        return (isFar ? PacketPrice.SCARCE : price).turnSpacingNs();
     }
 
     public final RoutingMeter meter() {

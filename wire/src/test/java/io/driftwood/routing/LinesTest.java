@@ -167,6 +167,17 @@ class LinesTest implements Loop, Network {
         assertEquals(10 * MS, pings.relayGapNs(true));
     }
 
+    @Test
+    void turnsAreSpacedAmongManyFarLinksThoughThereIsNoQueue() {
+        List<Neighbor> links = neighbors("link", 20);
+        keepSending(links, 3000, MS, MS);
+        assertEquals(PacketPrice.DEAR, router.packetPrice());
+        assertEquals(0, router.turnSpacingNs());
+        keepSending(links, 20, 2 * MS, 2 * MS);
+        assertEquals(PacketPrice.DEAR, router.packetPrice());
+        assertEquals(MS / 2, router.turnSpacingNs());
+    }
+
     private void answerAfter(Neighbor link, int ms) {
         long sentNs = nowNs - 1000 * MS;
         link.ponged(new PongMessage(link.number, sentNs, 0), new PacketBudget(nowNs), sentNs + ms * MS);
@@ -174,8 +185,12 @@ class LinesTest implements Loop, Network {
 
     /** The routes are busy, and round trips show a queue. */
     private void keepCongested(List<Neighbor> links, int ms) {
+        keepSending(links, ms, 5 * MS, MS);
+    }
+
+    private void keepSending(List<Neighbor> links, int ms, long roundTripNs, long floorNs) {
         for (int i = 0; i < ms; i++) {
-            router.neighbors.budget.measured(5 * MS, MS, nowNs);
+            router.neighbors.budget.measured(roundTripNs, floorNs, nowNs);
             for (Neighbor link : links)
                 requireNonNull(router.routes.find(link.link)).send(new Writer().begin(MessageType.MARK, 0));
             run(1);
