@@ -10,17 +10,18 @@ final class RequestsInFlight {
     private static final int MIN_TO_LINGER = 32;
 
     private static final long LINGER_PER_REQUEST_NS = 4_000;
-    private static final long MAX_LINGER_NS = 1_000_000;
-    private static final long MAX_LINGER_WITH_LOCKS_NS = 400_000;
+
+    /** A replan waits for four lingers, and more than this saves busy nodes less time than that (journal/replicating-first.md). */
+    private static final long USUAL_LINGER_NS = 400_000;
 
     /** Callers who wait for quick answers lose at most one part in so many of their time (journal/lingering.md). */
     private static final int LINGERS_IN_A_ROUND_TRIP = 4;
 
-    /** Beyond this a round trip is mostly a wait for busy loops, which fewer packets shorten. So the excess counts twice. */
-    private static final long QUEUEING_FROM_NS = 1_600_000;
+    /** Beyond this a round trip is mostly a wait for a slow network or swamped loops, so the excess lengthens the linger, up to 1 ms. */
+    private static final long QUEUEING_FROM_NS = 4_000_000;
 
     /** One answer that has waited for an election must not set the pace of the next thousand. */
-    private static final long MAX_SAMPLE_NS = 4 * QUEUEING_FROM_NS;
+    private static final long MAX_SAMPLE_NS = 6_400_000;
 
     /** The mean is over about so many of the latest requests. */
     private static final int REMEMBERED = 1024;
@@ -66,7 +67,8 @@ final class RequestsInFlight {
      */
     long lingerNs(int loops) {
         long byCountNs = Math.max(0, (long) loops * count - MIN_TO_LINGER) * LINGER_PER_REQUEST_NS;
-        long byTimeNs = (meanRoundTripNs + Math.max(0, meanRoundTripNs - QUEUEING_FROM_NS)) / LINGERS_IN_A_ROUND_TRIP;
-        return Math.min(untilNoLocks > 0 ? MAX_LINGER_WITH_LOCKS_NS : MAX_LINGER_NS, Math.min(byCountNs, byTimeNs));
+        long excessNs = untilNoLocks > 0 ? 0 : Math.max(0, meanRoundTripNs - QUEUEING_FROM_NS);
+        long usualNs = Math.min(USUAL_LINGER_NS, meanRoundTripNs / LINGERS_IN_A_ROUND_TRIP);
+        return Math.min(byCountNs, usualNs + excessNs / LINGERS_IN_A_ROUND_TRIP);
     }
 }

@@ -35,11 +35,13 @@ class RequestsInFlightTest {
     }
 
     @Test
-    void manyLingerForAQuarterOfTheirRoundTripAndMoreOfALongOneUpToALimit() {
+    void manyLingerForAQuarterOfTheirRoundTripUpToALimitThatOnlyALongOneRaises() {
         inFlight.sent(1000);
         inFlight.measured(1024, 200_000);
         assertEquals(50_000, inFlight.lingerNs(1));
-        inFlight.measured(1024, 2_000_000);
+        inFlight.measured(1024, 3_000_000);
+        assertEquals(400_000, inFlight.lingerNs(1));
+        inFlight.measured(1024, 4_800_000);
         assertEquals(600_000, inFlight.lingerNs(1));
         inFlight.measured(1024, 50_000_000);
         assertEquals(1_000_000, inFlight.lingerNs(1));
