@@ -3,7 +3,7 @@
 **Decision.** By default a client with over 32 requests in flight begins its turns at most a quarter of a round trip apart, and never waits for more than 0.4 ms. An overloaded loop
 begins only as much work in a turn as stays in the processor's cache.
 
-The limit was later [raised to 1 ms](planner-instructions.md#the-linger) for programs that hold no locks.
+The limit was later [raised to 1 ms](planner-instructions.md#the-linger) for programs that hold no locks, and then [only for long round trips](replicating-first.md).
 
 **The problem.** A loop that is not saturated takes a turn for every packet that comes, so it is always busy, and sends a packet for every few requests. Sockets took 21 to 43% of a planner,
 and each of those packets costs a node as much again. And a planner that had once been overloaded stayed so: it began 512 replans in a turn, each at twice the usual cost.
