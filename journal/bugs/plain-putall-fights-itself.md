@@ -15,7 +15,11 @@ The call now makes 37 requests. Roughly, on two shared cores, it went from 3.0 s
 
 **A wrong start.** I first meant to send the refused entries again. That would have traded the refusal for a missed deadline.
 
-**Test.** `ManyKeysTest.manyKeysForOneLeafShareTheirRequests`.
+**What the fix broke.** An independent check put a rival in the last leaf of a sorted map. Each transaction read that leaf whole and lost, so 1,000 keys took five times as long as in 0.2.0, and 6,000 missed their deadline twice in ten.
+After a lost attempt the rest of the round now goes side by side. The same 6,000 then took 0.4 to 0.8 s, in five tries on shared cores.
+That check also saw, once and on a crowded machine, a `putAll` over 3,000 existing keys end with "held its locks too long". It did not repeat, and was not traced.
+
+**Tests.** `ManyKeysTest.manyKeysForOneLeafShareTheirRequests` and `besideARivalInThatLeafTheyGoSideBySide`.
 
 **Cost, and what is left.** Such a round takes several round trips. A leaf that gets up to 128 of a round's keys may not be noticed, and its puts race as before, for a split or two.
 A round that goes side by side can still be refused part of the way in a true overload.

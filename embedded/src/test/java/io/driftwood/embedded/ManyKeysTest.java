@@ -25,10 +25,12 @@ import io.driftwood.client.typed.Schema;
 import io.driftwood.client.typed.TypedScope;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -304,6 +306,29 @@ class ManyKeysTest {
                 assertTrue(requests.get() < crates.size(), requests::toString);
                 assertEquals(crates, contents(map));
             }
+        }
+    }
+
+    /** A transaction reads that leaf whole, so it would lose again and again, and end by putting them one at a time. */
+    @Test
+    void besideARivalInThatLeafTheyGoSideBySide(Driftwood heap) {
+        Schema schema = Schema.declare(heap, Crate.class);
+        try (TypedScope scope = schema.in(heap.scope(PATIENCE));
+                TypedScope rival = schema.in(heap.scope(PATIENCE));
+                var map = HeapSortedMap.create(schema, Long.class, Crate.class)) {
+            map.put(rival, 999L, new Crate(999));
+            Map<Long, Integer> writesByTurn = new ConcurrentHashMap<>();
+            List<CompletableFuture<?>> rivals = new CopyOnWriteArrayList<>();
+            scope.raw().trace(span -> {
+                if (span.kind() == Span.Kind.WRITE) writesByTurn.merge(span.queuedNs(), 1, Integer::sum);
+                else if (rivals.size() < 3) rivals.add(map.putAsync(rival, 999L, new Crate(999)));
+            });
+            heap.await(map.putAllAsync(scope, entries(0, 200, Crate::new)));
+            rivals.forEach(CompletableFuture::join);
+            assertTrue(Collections.max(writesByTurn.values()) > 8, writesByTurn::toString);
+            Map<Long, Crate> all = entries(0, 200, Crate::new);
+            all.put(999L, new Crate(999));
+            assertEquals(all, contents(map));
         }
     }
 }

@@ -83,17 +83,17 @@ record ManyKeys<K, V>(Pace pace, OpenedMap<V> map, Name name) {
         return inRounds(writes, ManyKeys::bytesOf, (round, first) -> {
             if (first > 0 && Parts.isOutOfTime(context))
                 return failedFuture(Parts.afterSteps("putAll", Parts.outOfTime(first, writes.size())));
+            int end = first + round.size();
+            var inTurn = new PutsInTurn<>(pace, map, name, context, writes, first, end);
             return pace.after(overfillsALeaf(context, round))
-                    .thenCompose(overfills -> pace.after(
-                            overfills
-                                    ? new PutsInTurn<>(pace, map, name, context, writes, first, first + round.size())
-                                            .putTheRest()
-                                    : outcomeOf(
-                                            round.stream()
-                                                    .map(write -> put(context, write))
-                                                    .toList(),
-                                            first > 0)));
+                    .thenCompose(overfills -> overfills ? pace.after(inTurn.putTheRest()) : Pace.DONE)
+                    .thenCompose(none -> putSideBySide(context, writes.subList(inTurn.done(), end), inTurn.done() > 0));
         });
+    }
+
+    private CompletableFuture<Void> putSideBySide(Context context, List<EntryWrite<V>> writes, boolean followsOthers) {
+        return pace.after(
+                outcomeOf(writes.stream().map(write -> put(context, write)).toList(), followsOthers));
     }
 
     /** The keys are in order, so two that are a leaf's capacity apart show it. If the way can't be found, the puts will say why. */

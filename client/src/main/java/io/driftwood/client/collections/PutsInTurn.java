@@ -31,6 +31,7 @@ final class PutsInTurn<V> {
     private final Name name;
     private final Context context;
     private final List<EntryWrite<V>> writes;
+    private final boolean stopsAtARival;
 
     // One attempt runs at a time, and each begins when the last has ended.
     private int done;
@@ -54,10 +55,17 @@ final class PutsInTurn<V> {
         this.context = context;
         this.writes = writes;
         this.end = end;
+        stopsAtARival = map.indexes().areNone();
         done = first;
         hasSaved = first > 0;
     }
 
+    /** Those before this have been put. */
+    int done() {
+        return done;
+    }
+
+    /** In a map with no index it stops at a lost attempt, since plain puts don't mind a rival's in the same leaf. */
     CompletableFuture<Void> putTheRest() {
         while (done < end) {
             CompletableFuture<Void> step = step();
@@ -78,13 +86,17 @@ final class PutsInTurn<V> {
                         : name.writeAsync(context, put))
                 .thenAccept(count -> {
                     done += count;
-                    hasSaved = true;
+                    hasSaved |= count > 0;
                     most = Math.min(MAX_ENTRIES, 2 * most);
                 })
                 .exceptionallyCompose(failure -> halveOrFail(Parts.cause(failure)));
     }
 
     private CompletableFuture<Integer> attempt(TypedTransaction tx) {
+        if (tried > 0 && stopsAtARival) {
+            end = done;
+            return completedFuture(0);
+        }
         // The last attempt met a writer, and one with fewer entries is less likely to.
         if (tried > 1) most = tried / 2;
         int count = 0;
