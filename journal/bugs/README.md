@@ -763,7 +763,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [restarted-node-stalls-its-shard](restarted-node-stalls-its-shard.md) | a restarted node was handed a shard that it could not serve | fixed |
 | [restore-of-many-shards-never-opens](restore-of-many-shards-never-opens.md) | a node with hundreds of members spent its turns on its own health | fixed |
 | [safe-to-stop-beside-hung-disk](safe-to-stop-beside-hung-disk.md) | `safe-to-stop` counted on a voter whose disk had hung | fixed |
-| [snapshot-before-start-is-recorded](snapshot-before-start-is-recorded.md) | a snapshot from a start's first moments can pass for current | **open** |
+| [snapshot-before-start-is-recorded](snapshot-before-start-is-recorded.md) | a snapshot from a start's first moments can pass for current | fixed |
 | [reader-loses-view-in-restart-with-break](reader-loses-view-in-restart-with-break.md) | a reader had two seconds to come back after a view server's restart | fixed |
 | [salvage-rerun-ignores-added-node](salvage-rerun-ignores-added-node.md) | a salvage that was run again ignored an empty node with the old cluster's settings | fixed |
 | [view-server-follows-salvage](view-server-follows-salvage.md) | a view server that ran through a salvage gave the new cluster's views for the old one's | fixed |

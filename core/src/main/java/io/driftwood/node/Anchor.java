@@ -30,6 +30,7 @@ import org.slf4j.LoggerFactory;
  *       so no other node's anchor has it, whatever that node's address or directory.
  *   <li>If the log falls short, its first batch marks every group as an old copy, which is caught up before it counts.
  *   <li>The node puts a new anchor in place of the one that it found, and stores the log's end there after each durable batch.
+ *       The first batch waits until the start has been recorded.
  *   <li>Once a node that had gone back has caught up, it confirms writes that its former disk lacks. From then on, every earlier start
  *       is old, however far its log had got.
  *   <li>So it is with a disk that <em>stands in</em> for another: one that an anchor of this address does not know, such as an empty one.
@@ -258,7 +259,7 @@ record Anchor(
 
     /**
      * Whether a log that names an earlier start went on under this one, before this was recorded: this start found that one's log
-     * current, and then opened a segment of its own.
+     * current, and then opened a segment of its own. Release 0.2.0 does not wait for the record.
      */
     private boolean mayHaveWritten(long latest, long end) {
         return start != latest

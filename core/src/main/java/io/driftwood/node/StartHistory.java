@@ -30,11 +30,12 @@ final class StartHistory {
         return in.hasMore() ? in.longs() : new long[0];
     }
 
+    /** A log that was held for this goes on once it is durable (F9). */
     static void add(Storage storage, long incarnation) {
         Writer out = new Writer()
                 .longs(followedBy(load(storage), incarnation))
                 .longs(followedBy(foundEnds(storage), storage.foundEnd()));
-        storage.putRecord(RECORD, out.toArray(), () -> {});
+        storage.putRecord(RECORD, out.toArray(), storage::releaseLog);
     }
 
     private static long[] followedBy(long[] before, long next) {

@@ -10,7 +10,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.driftwood.raft.MemberStatus;
 import io.driftwood.raft.recovery.FullRestartRecovery;
 import io.driftwood.storage.Storage;
-import io.driftwood.testing.KnownBug;
 import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -86,16 +86,49 @@ class AnchorTest {
         assertNoneIsTakenForOld();
     }
 
-    /** The record of starts is a file of its own, and a write of it that fails is tried again half a second later. */
+    /** As release 0.2.0 can leave one, whose logs go on meanwhile. */
     @Test
     void aSnapshotFromBeforeItsStartWasRecordedIsOldToo() {
-        assertUnrecordedSnapshotsAreOld(false);
+        form(1);
+        NODES.forEach(cluster::kill);
+        var earlier = cluster.snapshots(NODES);
+        NODES.forEach(cluster::start);
+        cluster.awaitSettled(3);
+        var snapshots = cluster.snapshots(NODES);
+        write();
+        NODES.forEach(cluster::kill);
+        cluster.putBack(NODES, snapshots);
+        for (String node : NODES) copyStarts(requireNonNull(earlier.get(node)), cluster.files(node));
+        NODES.forEach(cluster::start);
+        for (String node : NODES) assertEquals(List.of(0), cluster.node(node).oldLogs(), node);
     }
 
-    @Test
-    @KnownBug("snapshot-before-start-is-recorded")
-    void evenIfTheNodeHasRestartedSince() {
-        assertUnrecordedSnapshotsAreOld(true);
+    /** The record of starts is a file of its own, and a write of it that fails is tried again half a second later. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void evenIfTheNodeHasRestartedSince(int loops) {
+        form(loops);
+        NODES.forEach(cluster::kill);
+        var isFailing = new AtomicBoolean(true);
+        for (var disk : cluster.disks.values())
+            disk.isUnwritable = file -> isFailing.get() && file.contains("record-starts");
+        NODES.forEach(cluster::start);
+        cluster.run(2000 * MS);
+        var snapshots = cluster.snapshots(NODES);
+        isFailing.set(false);
+        cluster.awaitSettled(3);
+        write();
+        restartAll();
+        NODES.forEach(cluster::kill);
+        var latest = cluster.snapshots(NODES);
+        cluster.putBack(NODES, snapshots);
+        NODES.forEach(cluster::start);
+        assertNothingIsServed();
+        NODES.forEach(cluster::kill);
+        cluster.putBack(NODES, latest);
+        NODES.forEach(cluster::start);
+        assertNoneIsTakenForOld();
+        cluster.awaitSettled(3);
     }
 
     @Test
@@ -112,22 +145,6 @@ class AnchorTest {
         cluster.putBack(NODES, latest);
         NODES.forEach(cluster::start);
         assertNoneIsTakenForOld();
-    }
-
-    private void assertUnrecordedSnapshotsAreOld(boolean restartsSince) {
-        form(1);
-        NODES.forEach(cluster::kill);
-        var earlier = cluster.snapshots(NODES);
-        NODES.forEach(cluster::start);
-        cluster.awaitSettled(3);
-        var snapshots = cluster.snapshots(NODES);
-        write();
-        if (restartsSince) restartAll();
-        NODES.forEach(cluster::kill);
-        cluster.putBack(NODES, snapshots);
-        for (String node : NODES) copyStarts(requireNonNull(earlier.get(node)), cluster.files(node));
-        NODES.forEach(cluster::start);
-        for (String node : NODES) assertEquals(List.of(0), cluster.node(node).oldLogs(), node);
     }
 
     private static void copyStarts(Map<String, byte[]> from, Map<String, byte[]> to) {

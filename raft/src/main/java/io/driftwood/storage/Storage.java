@@ -256,6 +256,15 @@ public final class Storage {
         log.flush();
     }
 
+    /** Before the first flush: changes gather, but none is written until {@link #releaseLog}. Named records are. */
+    public void holdLog() {
+        log.isHeld = true;
+    }
+
+    public void releaseLog() {
+        log.isHeld = false;
+    }
+
     /** The end of all changes to groups so far. Positions only rise, but are not byte counts. */
     public long position() {
         return log.position();

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A well-behaved disk for unit tests: each operation takes effect whole, after a fixed delay. */
@@ -25,6 +26,9 @@ public final class MemoryDisk implements Disk {
 
     /** Whether reads in the background fail, as when the process has no descriptor to spare. */
     public boolean unreadable;
+
+    /** Whether a write to a file fails. It goes for the copies too. */
+    public Predicate<String> isUnwritable = _ -> false;
 
     public MemoryDisk(Loop loop) {
         this(loop, 64);
@@ -44,12 +48,15 @@ public final class MemoryDisk implements Disk {
     public MemoryDisk copy(Loop newLoop) {
         var copy = new MemoryDisk(newLoop, blockBytes);
         files.forEach((name, bytes) -> copy.files.put(name, bytes.clone()));
+        copy.isUnwritable = isUnwritable;
         return copy;
     }
 
     /** The same files, for another loop of the same process. */
     public MemoryDisk forLoop(Loop other) {
-        return new MemoryDisk(other, blockBytes, files);
+        var same = new MemoryDisk(other, blockBytes, files);
+        same.isUnwritable = isUnwritable;
+        return same;
     }
 
     /** The files themselves, to damage. */
@@ -93,6 +100,10 @@ public final class MemoryDisk implements Disk {
 
     @Override
     public void write(IoQueue queue, String file, long offset, ByteBuffer from, boolean sync, Completion completion) {
+        if (isUnwritable.test(file)) {
+            loop.schedule(LATENCY_NS, () -> completion.completed(file + ": Input/output error"));
+            return;
+        }
         later(queue == IoQueue.LOG_END ? endLatencyNs : LATENCY_NS, completion, () -> {
             byte[] bytes = files.getOrDefault(file, EMPTY);
             if (bytes.length < offset + from.limit()) bytes = Arrays.copyOf(bytes, (int) offset + from.limit());

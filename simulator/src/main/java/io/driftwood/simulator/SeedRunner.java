@@ -38,6 +38,7 @@ public final class SeedRunner {
             "anchors: a reboot hides an old disk",
             "anchors: an old disk is noticed",
             "anchors: every disk goes back",
+            "anchors: snapshots are taken before their starts are recorded",
             "calls: done after being unknown",
             "coordinator lost in BARRIER_ON",
             "coordinator lost in ROOTS",

@@ -10,12 +10,14 @@ import io.driftwood.simulator.cluster.Machine;
 import io.driftwood.simulator.disk.SimulatedDisk;
 import io.driftwood.simulator.world.SeededRandom;
 import io.driftwood.simulator.world.World;
+import io.driftwood.storage.Disk;
 import io.driftwood.storage.GroupLog;
 import io.driftwood.storage.Storage;
 import io.driftwood.wire.Refs;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
@@ -62,8 +64,12 @@ public final class DiskScenes {
     public void startAllOnOldDisks() {
         List<Machine> all = cluster.machines();
         if (all.stream().anyMatch(machine -> machine.node() == null)) return;
+        boolean isUnrecorded = random.chance(50);
+        if (isUnrecorded) restartWithNoRecord(all);
         List<SimulatedDisk> snapshots =
                 all.stream().map(machine -> machine.disk().copy()).toList();
+        all.forEach(machine -> machine.disk().setHung(Set.of()));
+        if (all.stream().anyMatch(machine -> machine.node() == null)) return;
         List<Storage> logs = all.stream()
                 .flatMap(machine -> Objects.requireNonNull(machine.node()).logs().stream())
                 .toList();
@@ -72,6 +78,7 @@ public final class DiskScenes {
         // The snapshot of a log that has not moved is not old, and its groups may rightly go on.
         if (IntStream.range(0, logs.size())
                 .anyMatch(i -> !logs.get(i).groups().isEmpty() && logs.get(i).durable() <= ends.get(i))) return;
+        if (isUnrecorded) restart(all, random.below(SECOND));
         world.log("FAULT: every node is started on a snapshot");
         world.count("anchors: every disk goes back");
         all.forEach(machine -> machine.crash(false));
@@ -90,6 +97,19 @@ public final class DiskScenes {
         }
         for (int i = 0; i < all.size(); i++) all.get(i).replaceDisk(latest.get(i));
         all.forEach(Machine::start);
+    }
+
+    /** The record of starts is written in the bulk queue, and the logs are not. */
+    private void restartWithNoRecord(List<Machine> all) {
+        world.count("anchors: snapshots are taken before their starts are recorded");
+        all.forEach(machine -> machine.disk().setHung(Set.of(Disk.IoQueue.BULK)));
+        restart(all, random.spread(10 * MS, 2 * SECOND));
+    }
+
+    private void restart(List<Machine> all, long thenRunNs) {
+        all.forEach(machine -> machine.crash(false));
+        all.forEach(Machine::start);
+        world.runFor(thenRunNs);
     }
 
     /** While one disk is refilled, another node starts without its volume. Until it has that back, the shard must refuse. */
