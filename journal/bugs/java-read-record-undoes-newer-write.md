@@ -13,10 +13,10 @@ so that two records can change places. A flat record's `put` did not even read t
 **Fix.** By its values alone, half of a swap is just like a stale put, so the client goes by places. `Placing` has the rules.
 
 - A record that is stored with more than its class has remembers its object, its entry (map and key, or list and index), and its path inside the value. A collection's handles remember their entry too.
-- Put back there, it is merged as a constructed one is, so what is stored now stays, even if it has been cleared. Elements that look alike go by the order in which they were read, or are refused.
+- Put back there, it is merged as a constructed one is, so what is stored now stays, even if it has been cleared. Elements that look alike go by what they carry, and are refused if that has changed. So if a newer program only exchanges its data among them, that counts as a reordering, which the write undoes.
 - That alone breaks an undo: after `put(k, b)`, `put(k, a)` would give `a` the newer data of `b`. So the client notes where it has put something else, once that has committed. Only the readings of a place keep its notes,
   so nothing depends on when the JVM collects.
-- A record that was read by a handle has only part of a place. If the handle came from the same entry, it is put back over a lookalike, and otherwise refused, since the handle may have been read after it left.
+- A record that was read by a handle has only part of a place. If the handle came from the same entry, it is refused unless the very object is there, since the handle may have been read after it left.
   If it came from a root or a field, it is refused over a lookalike, or by `createInPlaceOf`. All of these only where the newer data differs.
 
 Python had two of the same faults. An instance that was read by a handle filled a component that had been cleared, and an undo took the other value's components. Both are now refused, as Python refuses any move over other data.
@@ -31,6 +31,17 @@ To tell that from a move, every handle that is decoded would have to remember it
 - To allow the write if the program has also read what it replaces. Records are held weakly, so a swap would fail or not by when the JVM collects. And `update` reads the latest value, even if its function returns a stale one.
 - To note a move when it is made, and not at the commit. A second attempt at an undo would then find its record at home, and keep the other's data.
 - To keep what is stored whenever the two look alike, with no places. Two prices of five, in different currencies, could not be swapped.
+
+**What an independent check found in the first version.** Four wrong results that 0.2.0 does not give, and two gaps.
+
+| what went wrong | what was done |
+|---|---|
+| Lookalikes in a list were paired in the order in which they had been read. A reversed list that was stored twice exchanged their data. | That rule is gone. |
+| A key's own earlier handle, put back there, did not count as something else. | Only a copy that the same transaction has made in its place is spared. |
+| A record that was read by its key's old handle was put back over a lookalike, which may be a twin that has been moved there. | It is refused. |
+| Null did not count as something else. | It does, in an object's own components. |
+| A lookalike that joined a list took the stored element from the one that was put back. | That one has the first claim. |
+| `createInPlaceOf` displaced the key's value though its copy went elsewhere. | Its handle carries that until it is stored. |
 
 **Tests.** `PutBackTest`, and `InheritanceTest.aRecordThatIsPutBackDoesNotUndoWhatANewerProgramHasWrittenSince`, which had expected a refusal and now expects the newer value. The model of `TwoVersionsFuzzTest` has places, in `ModelPlaces`.
 In Python, `test_one_that_was_read_by_a_handle_does_not_undo_a_clearing` and `test_an_undo_does_not_take_what_the_other_had`.

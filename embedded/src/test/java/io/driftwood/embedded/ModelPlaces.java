@@ -1,10 +1,13 @@
 package io.driftwood.embedded;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +59,16 @@ final class ModelPlaces {
 
     void noteRead(Object record, List<?> place) {
         if (!place.isEmpty()) reads.put(record, new Read(place, time, isByHandle));
+    }
+
+    boolean knows(Object record) {
+        return reads.containsKey(record);
+    }
+
+    /** For one of an object's own components. */
+    void noteIfEmpty(List<?> place, @Nullable Object value) {
+        if (Arrays.asList(null, Optional.empty(), List.of(), Set.of(), Map.of()).contains(value))
+            noteReplaced(place, null);
     }
 
     boolean wasReadByHandle(Object record) {

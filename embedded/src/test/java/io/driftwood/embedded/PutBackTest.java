@@ -154,13 +154,12 @@ class PutBackTest {
 
     /** Its handle may have left the key before it was read, and the stored value be another thing. */
     @Test
-    void oneThatWasReadByItsKeysHandleIsPutBackOnlyOverALookalike() {
+    void oneThatWasReadByItsKeysHandleIsRefusedOverOtherNewerData() {
         orders.put(now, "k", SAFE);
         Handle<OldOrder> first = handle();
         OldOrder read = old.get(first);
         orders.put(now, "k", EXPLOSIVE);
-        oldOrders.put(old, "k", read);
-        assertEquals(EXPLOSIVE, orders.get(now, "k"));
+        assertThrows(WrongTypeException.class, () -> oldOrders.put(old, "k", read));
         oldOrders.put(old, "k", stored("j", OTHER));
         OldOrder late = old.get(first);
         for (OldOrder undo : List.of(late, new OldOrder(4, late.cargo)))
@@ -174,7 +173,6 @@ class PutBackTest {
             list.add(now, SAFE);
             List<OldOrder> reads = List.of(
                     requireNonNull(oldList.get(old, 0)),
-                    old.get(requireNonNull(oldList.handle(old, 0))),
                     oldList.stream(old).findAny().orElseThrow().value());
             list.update(now, 0, was -> EXPLOSIVE);
             for (OldOrder read : reads) {
@@ -250,15 +248,67 @@ class PutBackTest {
     }
 
     @Test
-    void elementsThatLookAlikeKeepWhatEachHasByNow() {
-        Handle<Hold> hold = now.allocate(Hold.class, new Hold(stack("", "toxic", ""), Map.of()));
+    void lookalikesAreReorderedByWhatTheyCarryAndRefusedOnceThatHasChanged() {
+        Handle<Hold> hold = now.allocate(Hold.class, new Hold(stack("toxic", "none"), Map.of()));
         Handle<OldHold> same = hold.as(OldHold.class);
         List<OldCargo> read = old.get(same).stack;
-        now.set(hold, Hold.STACK, stack("toxic", "explosive", ""));
-        old.set(same, OldHold.STACK, List.of(read.get(1), read.get(2), read.get(0)));
-        assertEquals(stack("explosive", "", "toxic"), now.get(hold).stack);
-        now.set(hold, Hold.STACK, stack("a", "b", "c"));
-        assertThrows(WrongTypeException.class, () -> old.set(same, OldHold.STACK, read.subList(0, 2)));
+        for (int again = 0; again < 2; again++) {
+            old.set(same, OldHold.STACK, read.reversed());
+            assertEquals(stack("none", "toxic"), now.get(hold).stack);
+        }
+        now.set(hold, Hold.STACK, stack("explosive", "toxic"));
+        assertThrows(WrongTypeException.class, () -> old.set(same, OldHold.STACK, read));
+    }
+
+    @Test
+    void anElementKeepsItsOwnWhenALookalikeJoinsIt() {
+        OldCargo toxic = stored("j", new Order(4, 9, "toxic")).cargo;
+        for (OldCargo joins : List.of(toxic, new OldCargo(9))) {
+            Handle<Hold> hold = now.allocate(Hold.class, new Hold(stack("none"), Map.of()));
+            Handle<OldHold> same = hold.as(OldHold.class);
+            List<OldCargo> both = List.of(joins, old.get(same).stack.get(0));
+            now.set(hold, Hold.STACK, stack("explosive"));
+            old.set(same, OldHold.STACK, both);
+            assertEquals(stack(joins == toxic ? "toxic" : "", "explosive"), now.get(hold).stack);
+            assertThrows(WrongTypeException.class, () -> old.set(same, OldHold.STACK, both));
+        }
+    }
+
+    @Test
+    void aHandleThatReturnsToItsKeyDisplacesWhatWasThere() {
+        orders.put(now, "k", SAFE);
+        Handle<OldOrder> first = handle();
+        oldOrders.put(old, "k", stored("j", OTHER));
+        OldOrder b = requireNonNull(oldOrders.get(old, "k"));
+        oldOrders.put(old, "k", first);
+        oldOrders.put(old, "k", b);
+        assertEquals(OTHER, orders.get(now, "k"));
+    }
+
+    @Test
+    void soDoesNull() {
+        List<Runnable> ways = List.of(
+                () -> oldOrders.set(old, "k", OldOrder.CARGO, null),
+                () -> old.set(handle(), OldOrder.CARGO, null),
+                () -> old.update(tx -> oldOrders.set(tx, "k", OldOrder.CARGO, null)));
+        for (Runnable way : ways) {
+            OldCargo read = stored("k", EXPLOSIVE).cargo;
+            way.run();
+            orders.set(now, "k", Order.CARGO, OTHER.cargo);
+            oldOrders.set(old, "k", OldOrder.CARGO, read);
+            assertEquals(EXPLOSIVE, orders.get(now, "k"));
+        }
+    }
+
+    @Test
+    void butNotACopyThatIsStoredElsewhere() {
+        OldOrder a = stored("k", SAFE);
+        OldOrder b = stored("j", OTHER);
+        Handle<OldOrder> first = handle();
+        old.update(tx -> oldOrders.put(tx, "other", tx.createInPlaceOf(first, b)));
+        orders.put(now, "k", EXPLOSIVE);
+        oldOrders.put(old, "k", a);
+        assertEquals(EXPLOSIVE, orders.get(now, "k"));
     }
 
     private static List<Cargo> stack(String... hazards) {

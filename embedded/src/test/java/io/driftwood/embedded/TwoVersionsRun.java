@@ -300,6 +300,7 @@ final class TwoVersionsRun implements AutoCloseable {
                     object.with(
                             part.getName(),
                             model.write(value, part.getGenericType(), old, List.of(cell, part.getName()))));
+            model.places.noteIfEmpty(List.of(cell, part.getName()), value);
             if (isMap && random.nextBoolean()) map.set(context, cell.key, field, value);
             else if (context instanceof TypedTransaction tx) tx.set(handle(), field, value);
             else program.scope.set(handle(), field, value);

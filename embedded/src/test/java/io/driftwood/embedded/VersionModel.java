@@ -169,6 +169,9 @@ final class VersionModel {
     Stored newObject(Object record, Class<?> type, @Nullable Stored old, List<?> at) {
         ModelPlaces.Way way = old == null ? ModelPlaces.Way.MOVED : places.wayOf(record, at);
         Stored made = writeRecord(record, type, old, old == null ? NOWHERE : at, way);
+        if (old != null && (way == ModelPlaces.Way.PUT_BACK ? old.type.equals(made.type) : !places.knows(record)))
+            for (RecordComponent part : record.getClass().getRecordComponents())
+                places.noteIfEmpty(inside(at, Declaration.nameOf(part)), componentOf(part, record));
         Map<String, @Nullable Object> unknown = unknownIn(made, record.getClass());
         if (unknown.containsKey(TwoVersions.RETIRED)) return made.with(TwoVersions.RETIRED, 0L);
         // Added fields that are all empty are left out, unless the object is made over the old one.
@@ -230,7 +233,7 @@ final class VersionModel {
     private Stored putBack(Object record, Stored source, Stored old, List<?> at) {
         Class<?> type = record.getClass();
         boolean isObject = at.size() == 1;
-        mayRefuse |= places.wasReadByHandle(record) && !readsAs(old, type, record);
+        mayRefuse |= places.wasReadByHandle(record) && !old.equals(source);
         Map<String, @Nullable Object> components = unknownIn(old, type);
         if (!isObject && !hasMore(old, type)) components = unknownIn(source, type);
         else if (!isObject && components.isEmpty() && type.getEnclosingClass() == TwoVersions.Old.class)

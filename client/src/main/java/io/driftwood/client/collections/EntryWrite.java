@@ -56,7 +56,7 @@ record EntryWrite<V>(
 
     /** A record that has replaced a value has been noted when it was merged with that. */
     void noteDone(Context context, BTree tree, @Nullable Ref old) {
-        if (value.record == null || old == null)
+        if (old == null || (value.record == null && !Objects.equals(old, Handle.refOf(value.handle))))
             context.noteReplaced(tree.root, tree.entryAt(key), value.record != null ? value.record : value.handle);
     }
 

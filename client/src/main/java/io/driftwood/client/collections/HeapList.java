@@ -230,7 +230,8 @@ public final class HeapList<T> implements AutoCloseable {
                 return null;
             }
             Ref page = pages(tx).make(tx, pageNumber(index));
-            EntryName entry = EntryName.inPage(page, offset(index));
+            EntryName found = EntryName.inPage(page, offset(index));
+            EntryName entry = found == null ? null : found.forCopy();
             Draft draft = old == null
                     ? schema.encode(next)
                     : tx.encodeInPlaceOf(heap.await(tx.raw().recall(old.handle().ref())), entry, next);

@@ -9,15 +9,15 @@ enum Arrival {
     PUT_BACK,
 
     /**
-     * The same, but it was read by a handle that may have left the entry before that. So it is refused if what is there looks like another
-     * thing, and has other newer data.
+     * The same, but it was read by a handle that may have left the entry before that. So it is refused if what is there, which may be
+     * another thing, has other newer data.
      */
-    PUT_BACK_IF_ALIKE,
+    PUT_BACK_IF_SAME,
 
     /** It may be either. It counts as moved, unless it looks just like that value and has other newer data. Then it is refused. */
     UNSURE;
 
     boolean isPutBack() {
-        return this == PUT_BACK || this == PUT_BACK_IF_ALIKE;
+        return this == PUT_BACK || this == PUT_BACK_IF_SAME;
     }
 }

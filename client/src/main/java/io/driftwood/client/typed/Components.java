@@ -100,9 +100,8 @@ record Components(String name, Supplier<KnownRecord> known) implements Structure
             if (!member.structure().hasMore(member.plainIn(stored), Nulls.COUNT))
                 merged.set(member.position(), written.get(member.position()));
         merged.addAll(written.subList(Math.min(merged.size(), written.size()), written.size()));
-        if (written.arrival() == Arrival.PUT_BACK_IF_ALIKE
-                && !looksSame(stored, written, Sight.KNOWN)
-                && !looksSame(merged, written, Sight.WHOLE)) throw Structure.mayBeStale(record.label());
+        if (written.arrival() == Arrival.PUT_BACK_IF_SAME && !looksSame(merged, written, Sight.WHOLE))
+            throw Structure.mayBeStale(record.label());
         return merged;
     }
 

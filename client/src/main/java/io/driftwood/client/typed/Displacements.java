@@ -9,17 +9,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Where this program has put something else, within one object or one entry, since it read there. The newer data that is stored there then
- * belongs to that other thing. Only the {@link ObjectReading readings} of the place keep this, so it lasts just while it can be asked about.
+ * belongs to that other thing. Only the readings of the place keep this, so it lasts just while it can be asked about.
  */
 final class Displacements {
     private static final int MAX_PATHS = 1024;
-    private static final Map<ObjectPlace, Listed> OF_PLACE = new ConcurrentHashMap<>();
+    private static final Map<Object, Listed> OF_PLACE = new ConcurrentHashMap<>();
     private static final ReferenceQueue<Displacements> GONE = new ReferenceQueue<>();
 
     private Map<InnerPath, Latest> byPath = Map.of();
 
     /**
-     * @param time from {@link ObjectReading#tick}
+     * @param time from {@code ObjectReading.tick}
      * @param byReading the time of the reading whose record was stored, or {@link #BY_OTHER} for a handle, a removal or a new entry
      * @param isReturn whether that record had been read at this very place
      */
@@ -27,21 +27,26 @@ final class Displacements {
         static final long BY_OTHER = 0;
         static final Latest NEVER = new Latest(0, BY_OTHER, false);
 
+        Latest at(long later) {
+            return new Latest(later, byReading, isReturn);
+        }
+
         Latest orLater(@Nullable Latest other) {
             return other != null && other.time > time ? other : this;
         }
     }
 
     private static final class Listed extends WeakReference<Displacements> {
-        final ObjectPlace place;
+        final Object place;
 
-        Listed(ObjectPlace place, Displacements displacements) {
+        Listed(Object place, Displacements displacements) {
             super(displacements, GONE);
             this.place = place;
         }
     }
 
-    static Displacements watch(ObjectPlace place) {
+    /** @param place an object or an entry */
+    static Displacements watch(Object place) {
         while (GONE.poll() instanceof Listed gone) OF_PLACE.remove(gone.place, gone);
         while (true) {
             Displacements fresh = new Displacements();
@@ -52,7 +57,7 @@ final class Displacements {
         }
     }
 
-    static @Nullable Displacements ifWatched(ObjectPlace place) {
+    static @Nullable Displacements ifWatched(Object place) {
         Listed listed = OF_PLACE.get(place);
         return listed == null ? null : listed.get();
     }
@@ -63,11 +68,12 @@ final class Displacements {
         byPath.merge(path, latest, Latest::orLater);
     }
 
+    synchronized Map<InnerPath, Latest> all() {
+        return Map.copyOf(byPath);
+    }
+
     void addAll(Displacements committed) {
-        Map<InnerPath, Latest> added;
-        synchronized (committed) {
-            added = Map.copyOf(committed.byPath);
-        }
+        Map<InnerPath, Latest> added = committed.all();
         synchronized (this) {
             added.forEach(this::add);
             if (byPath.size() <= MAX_PATHS) return;

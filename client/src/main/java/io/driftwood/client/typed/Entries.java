@@ -5,12 +5,10 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -196,12 +194,14 @@ record Entries(Structure keys, @Nullable Structure values, boolean isList) imple
         IntFunction<@Nullable Object> nextKeys = keysOf(next, Sight.KNOWN);
         IntPredicate wasRead = entry -> Flattened.holdsRead(next.get(entry).get(0));
         Matching matching = new Matching(old.size(), next.size());
-        Map<@Nullable Object, List<Integer>> storedAlike = byLook(old.size(), oldKeys);
-        BitSet inOrder = isList ? pairPutBack(storedAlike, next, nextKeys, matching) : new BitSet();
-        // One that was read is the very entry that it equals. Failing that it comes last, as it has least need of
-        // one.
-        BitSet certain = matching.pair(keysOf(old, Sight.WHOLE), keysOf(next, Sight.WHOLE), wasRead);
-        certain.or(inOrder);
+        IntFunction<@Nullable Object> oldWhole = keysOf(old, Sight.WHOLE);
+        IntFunction<@Nullable Object> nextWhole = keysOf(next, Sight.WHOLE);
+        IntPredicate isPutBack = entry -> Flattened.holdsPutBack(next.get(entry).get(0));
+        // One that was read is the very entry that it equals. Failing that, one that is put back has the first claim on
+        // a lookalike, and any other the last.
+        BitSet certain = matching.pair(oldWhole, nextWhole, isPutBack);
+        matching.pair(oldKeys, nextKeys, isPutBack).stream().forEach(was -> refuseToGuess(old, oldKeys, was));
+        certain.or(matching.pair(oldWhole, nextWhole, wasRead));
         matching.pair(oldKeys, nextKeys, wasRead.negate());
         matching.pair(oldKeys, nextKeys, entry -> true);
         matching.pairBySearch(
@@ -213,10 +213,6 @@ record Entries(Structure keys, @Nullable Structure values, boolean isList) imple
         List<@Nullable Object> merged = new ArrayList<>();
         for (int entry = 0; entry < next.size(); entry++) {
             int source = matching.sourceOf(entry);
-            if (source != Matching.NEW
-                    && !certain.get(source)
-                    && Flattened.putBackIn(next.get(entry).get(0)) != null)
-                refuseToGuess(old, Objects.requireNonNull(storedAlike.get(oldKeys.apply(source))));
             for (int part = 0; part < width(); part++) {
                 Object was = source == Matching.NEW ? null : old.get(source).get(part);
                 merged.add(at(part).merge(was, next.get(entry).get(part)));
@@ -242,44 +238,13 @@ record Entries(Structure keys, @Nullable Structure values, boolean isList) imple
         return merged;
     }
 
-    private static Map<@Nullable Object, List<Integer>> byLook(int count, IntFunction<@Nullable Object> looks) {
-        Map<@Nullable Object, List<Integer>> alike = new LinkedHashMap<>();
-        for (int entry = 0; entry < count; entry++)
-            alike.computeIfAbsent(looks.apply(entry), look -> new ArrayList<>()).add(entry);
-        return alike;
-    }
-
-    /**
-     * Lookalikes that are all put back go by the order in which they were read. What they carry may be out of date, and so would pair them
-     * wrongly. Returns the stored entries that it took.
-     */
-    private static BitSet pairPutBack(
-            Map<@Nullable Object, List<Integer>> storedAlike,
-            List<List<?>> next,
-            IntFunction<@Nullable Object> nextKeys,
-            Matching matching) {
-        BitSet paired = new BitSet();
-        byLook(next.size(), nextKeys).forEach((look, written) -> {
-            List<Integer> stored = storedAlike.getOrDefault(look, List.of());
-            Map<Integer, Integer> inOrder = new TreeMap<>();
-            Collection<ObjectReading> readings = new HashSet<>();
-            for (int entry : written) {
-                ObjectReading.At source = Flattened.putBackIn(next.get(entry));
-                if (source == null) return;
-                inOrder.put(source.order(), entry);
-                readings.add(source.reading());
-            }
-            if (readings.size() > 1 || inOrder.size() != written.size() || written.size() != stored.size()) return;
-            Iterator<Integer> was = stored.iterator();
-            for (int entry : inOrder.values()) matching.take(was.next(), entry);
-            stored.forEach(paired::set);
-        });
-        return paired;
-    }
-
     /** One that is put back, and equals none of its lookalikes any more, may be any of them. */
-    private void refuseToGuess(List<List<?>> old, List<Integer> alike) {
-        if (!areSame(alike.stream().<List<?>>map(old::get).toList())) throw differUnseen();
+    private void refuseToGuess(List<List<?>> old, IntFunction<@Nullable Object> looks, int guess) {
+        List<List<?>> alike = IntStream.range(0, old.size())
+                .filter(entry -> Objects.equals(looks.apply(entry), looks.apply(guess)))
+                .<List<?>>mapToObj(old::get)
+                .toList();
+        if (!areSame(alike)) throw differUnseen();
     }
 
     private boolean areSame(List<List<?>> entries) {

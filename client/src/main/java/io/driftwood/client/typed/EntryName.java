@@ -15,7 +15,11 @@ public final class EntryName {
     /** Whether it is only where a handle was once found, and so may have had another value since. That makes it no other entry. */
     final boolean isOfOldHandle;
 
-    private EntryName(long holder, int field, byte[] key, boolean isOfOldHandle) {
+    /** Null unless it is of a copy that is made in place of the entry's value. What that displaces counts once it is stored there. */
+    final @Nullable Displacements ofCopy;
+
+    private EntryName(long holder, int field, byte[] key, boolean isOfOldHandle, @Nullable Displacements ofCopy) {
+        this.ofCopy = ofCopy;
         this.isOfOldHandle = isOfOldHandle;
         this.holder = holder;
         this.field = field;
@@ -24,16 +28,23 @@ public final class EntryName {
 
     /** @param key must never change */
     public static EntryName inMap(Ref root, byte[] key) {
-        return new EntryName(root.id(), 0, key, false);
+        return new EntryName(root.id(), 0, key, false, null);
     }
 
     /** Null for a page that a transaction is still making. */
     public static @Nullable EntryName inPage(Ref page, int field) {
-        return page.isPending() ? null : new EntryName(page.id(), field, NO_KEY, false);
+        return page.isPending() ? null : new EntryName(page.id(), field, NO_KEY, false, null);
     }
 
     EntryName ofOldHandle() {
-        return new EntryName(holder, field, key, true);
+        return new EntryName(holder, field, key, true, null);
+    }
+
+    /** For an object that is to be made in place of this entry's, and then stored by its handle. */
+    public EntryName forCopy() {
+        Displacements own = new Displacements();
+        if (ofCopy != null) own.addAll(ofCopy);
+        return new EntryName(holder, field, key, false, own);
     }
 
     @Override

@@ -47,15 +47,9 @@ final class Flattened extends AbstractList<@Nullable Object> {
         return arrival;
     }
 
-    /** Where the first record in a plain value that is put back was read, or null if there is none. */
-    static ObjectReading.@Nullable At putBackIn(@Nullable Object plain) {
-        if (plain instanceof Flattened nested && nested.arrival.isPutBack()) return nested.source();
-        if (!(plain instanceof List<?> parts)) return null;
-        for (Object part : parts) {
-            ObjectReading.At source = putBackIn(part);
-            if (source != null) return source;
-        }
-        return null;
+    static boolean holdsPutBack(@Nullable Object plain) {
+        if (plain instanceof Flattened nested && nested.arrival.isPutBack()) return true;
+        return plain instanceof List<?> list && list.stream().anyMatch(Flattened::holdsPutBack);
     }
 
     Flattened with(List<?> others) {

@@ -64,11 +64,6 @@ final class Matching {
         return NEW;
     }
 
-    void take(int stored, int written) {
-        sources[written] = stored;
-        taken.set(stored);
-    }
-
     int sourceOf(int written) {
         return sources[written];
     }

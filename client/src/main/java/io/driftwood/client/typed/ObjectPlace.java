@@ -44,6 +44,12 @@ record ObjectPlace(long heap, int client, long id, @Nullable EntryName entry) {
         return entry != null && entry.isOfOldHandle;
     }
 
+    /** See {@link EntryName#ofCopy}. */
+    @Nullable
+    Displacements ofCopy() {
+        return entry == null ? null : entry.ofCopy;
+    }
+
     ObjectPlace objectAlone() {
         return new ObjectPlace(heap, client, id, null);
     }

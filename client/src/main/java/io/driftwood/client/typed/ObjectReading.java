@@ -11,15 +11,10 @@ final class ObjectReading {
 
     // Only the thread that decodes changes these, before any other has its records.
     private long time;
-    private int records;
     private List<Displacements> watched = List.of();
 
-    /**
-     * Where one of its records was.
-     *
-     * @param order tells elements of a list apart that look the same
-     */
-    record At(ObjectReading reading, InnerPath path, int order) {}
+    /** Where one of its records was. */
+    record At(ObjectReading reading, InnerPath path) {}
 
     ObjectReading(ObjectPlace place) {
         this.place = place;
@@ -37,7 +32,7 @@ final class ObjectReading {
 
     At at(InnerPath path) {
         if (time == 0) begin();
-        return new At(this, path, records++);
+        return new At(this, path);
     }
 
     private void begin() {

@@ -2,9 +2,12 @@ package io.driftwood.client.typed;
 
 import io.driftwood.client.typed.Displacements.Latest;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +28,9 @@ final class Placing {
     private final ObjectPlace target;
     private final boolean changesObject;
     private final List<Map.Entry<InnerPath, Latest>> displaced = new ArrayList<>();
+
+    /** Lookalikes in a list have one path, and one that joins another has not displaced it. */
+    private final Set<InnerPath> putBack = new HashSet<>();
 
     /** The displacements of one attempt, or of one call in a scope. */
     static final class Pending {
@@ -55,14 +61,31 @@ final class Placing {
         this.changesObject = changesObject;
     }
 
-    /** See {@code Context.noteReplaced}. A handle from the same entry is of the same thing, as is a changed copy of its object. */
+    /** See {@code Context.noteReplaced}. A copy that was just made in place of the entry's value is the same thing, but for what was moved into it. */
     static void noteReplaced(Pending pending, ObjectPlace place, @Nullable Object next) {
         EntryName entry = place.entry();
-        if (entry == null || (next instanceof Handle<?> handle && entry.equals(handle.entry()))) return;
+        if (entry == null) return;
+        EntryName from = next instanceof Handle<?> handle && handle.ref().isPending() ? handle.entry() : null;
+        if (from != null && from.ofCopy != null && from.equals(entry)) {
+            // They keep their order, and come after whatever has been read meanwhile.
+            from.ofCopy.all().entrySet().stream()
+                    .sorted(Comparator.comparingLong(each -> each.getValue().time()))
+                    .forEach(each -> pending.add(
+                            place.entryAlone(), each.getKey(), each.getValue().at(ObjectReading.tick())));
+            return;
+        }
         Placing placing = new Placing(pending, place.entryAlone(), false);
         placing.displace(
                 next instanceof Record ? RecordShape.of(next.getClass()).read.sourceOf(next) : null, InnerPath.TOP);
         placing.accept();
+    }
+
+    /** A call in a scope has set a component to null or empty. */
+    static void noteEmptied(ObjectPlace object, Slot slot) {
+        Placing placing = new Placing(new Pending(), object, true);
+        placing.displace(null, slot.path());
+        placing.accept();
+        placing.pending.commit();
     }
 
     /** For a record that has no place, having been read with nothing more, give null. */
@@ -72,11 +95,12 @@ final class Placing {
         Arrival arrival = Arrival.MOVED;
         if (isAt(source, path)) {
             Latest latest = latestAt(reading, path);
-            if (latest.isReturn() && latest.byReading() == reading.time()) return Arrival.PUT_BACK;
-            if (latest.time() < reading.time())
-                return reading.place.isOfOldHandle() && !reading.place.isSameObject(target)
-                        ? Arrival.PUT_BACK_IF_ALIKE
-                        : Arrival.PUT_BACK;
+            boolean hasReturned = latest.isReturn() && latest.byReading() == reading.time();
+            if (hasReturned || latest.time() < reading.time()) {
+                putBack.add(path);
+                boolean isSure = hasReturned || !reading.place.isOfOldHandle() || reading.place.isSameObject(target);
+                return isSure ? Arrival.PUT_BACK : Arrival.PUT_BACK_IF_SAME;
+            }
             if (latest.byReading() == Latest.BY_OTHER) arrival = Arrival.UNSURE;
         } else if (source.path().equals(path) && reading.place.mayHaveBecome(target)) {
             arrival = Arrival.UNSURE;
@@ -94,7 +118,8 @@ final class Placing {
         // If the very object is there, it does not matter what its entry has had meanwhile.
         List<ObjectPlace> halves =
                 reading.place.isSameObject(target) ? List.of(reading.place.objectAlone()) : reading.place.halves();
-        Latest latest = Latest.NEVER;
+        Displacements ofCopy = target.ofCopy();
+        Latest latest = ofCopy == null ? Latest.NEVER : ofCopy.latestAt(path);
         for (ObjectPlace half : halves)
             latest =
                     latest.orLater(reading.displacementsOf(half).latestAt(path)).orLater(pending.latestAt(half, path));
@@ -110,7 +135,11 @@ final class Placing {
     /** A component's plain value, in which each record knows its arrival. */
     @Nullable
     Object place(Slot slot, @Nullable Object written) {
-        if (written == null || !ObjectReading.hasAnyBegun()) return written;
+        if (!ObjectReading.hasAnyBegun()) return written;
+        if (written == null) {
+            displace(null, slot.path());
+            return null;
+        }
         return slot.structure().withRecords(written, slot.path(), this::placeRecord);
     }
 
@@ -124,6 +153,12 @@ final class Placing {
 
     /** The write has not been refused. */
     void accept() {
+        displaced.removeIf(each -> putBack.contains(each.getKey()));
+        Displacements ofCopy = target.ofCopy();
+        if (ofCopy != null && !changesObject) {
+            for (var each : displaced) ofCopy.add(each.getKey(), each.getValue());
+            return;
+        }
         for (ObjectPlace half : (changesObject ? target : target.entryAlone()).halves())
             for (var each : displaced) pending.add(half, each.getKey(), each.getValue());
     }

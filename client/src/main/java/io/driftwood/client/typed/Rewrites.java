@@ -194,7 +194,7 @@ final class Rewrites implements Deferred {
         }
         return likeness.thenAccept(found -> {
             // Outside a collection only createInPlaceOf comes here, and whoever moves a record has no need of that.
-            boolean isInDoubt = arrival == Arrival.UNSURE ? found.looksSame || entry == null : !found.looksSame;
+            boolean isInDoubt = arrival != Arrival.UNSURE || found.looksSame || entry == null;
             if (found.hasOtherData && isInDoubt) throw Structure.mayBeStale(layout.type.getSimpleName());
         });
     }

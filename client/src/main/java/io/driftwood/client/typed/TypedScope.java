@@ -168,7 +168,7 @@ public final class TypedScope implements Context, AutoCloseable {
 
     public <T, V> void set(Handle<T> object, Field<T, V> field, @Nullable V value) {
         if (field.readsBeforeSetting(value)) update(tx -> tx.set(object, field, value));
-        else write(object, field).set(value);
+        else setUnread(write(object, field), object, field, value);
     }
 
     /** The same, as the last operation of a batch, which it commits. It is not for a field that {@link Field#readsBeforeSetting}. */
@@ -177,7 +177,14 @@ public final class TypedScope implements Context, AutoCloseable {
             throw new BadArgumentException(
                     field + " cannot be set in a batch, which could not keep what a newer program"
                             + " has stored in it. Use a transaction");
-        new FieldWrite(schema, batch, object, numberOf(object, field), field).set(value);
+        setUnread(new FieldWrite(schema, batch, object, numberOf(object, field), field), object, field, value);
+    }
+
+    /** A field that holds records is set like this only to null or empty. */
+    private void setUnread(FieldWrite write, Handle<?> object, Field<?, ?> field, @Nullable Object value) {
+        write.set(value);
+        if (field.slot.isMerged() && ObjectReading.hasAnyBegun())
+            Placing.noteEmptied(ObjectPlace.of(schema.heap(), object.ref(), object.entry()), field.slot);
     }
 
     /** Sets a field if it holds what is expected, and says whether it did. */

@@ -188,8 +188,10 @@ public final class TypedTransaction implements Context {
      * @throws io.driftwood.client.WrongTypeException if that cannot be kept
      */
     public <T extends Record> Handle<T> createInPlaceOf(Handle<?> old, T value) {
-        Draft draft = encodeInPlaceOf(tx.await(tx.recall(old.ref())), old.entry(), value);
-        return Handle.inEntry(typeOf(value), tx.create(draft), old.entry());
+        EntryName found = old.ref().isPending() ? old.entry() : old.formerEntry();
+        EntryName entry = found == null ? null : found.forCopy();
+        Draft draft = encodeInPlaceOf(tx.await(tx.recall(old.ref())), entry, value);
+        return Handle.inEntry(typeOf(value), tx.create(draft), entry);
     }
 
     /** For collections: the same, as the untyped calls take it, for an object that this transaction has read. */
