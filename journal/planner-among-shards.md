@@ -1,7 +1,7 @@
 # What a planner spends among 400 shards
 
 **Decision.** Shards that lend little are told of roots in rounds, a frame or a tick touches less of its session, and where packets are scarce a second loop needs a whole crowded second.
-**The aim, 0.3 of a core at 6,940 replans a second, is not shown to be met.** What is left is mostly the cost of any replan at that low rate, and not of the shards.
+**The aim, 0.3 of a core at 6,940 replans a second, is missed:** on 100 real nodes a planner went from 0.42 to 0.37, with other changes beside these. What is left is mostly the cost of any replan at that low rate, and not of the shards.
 
 **The problem.** [At full size](time-at-full-size.md) a planner took 0.54 of a core, or 78 µs for each replan, and the misses came from planners that were short of time.
 
@@ -42,10 +42,36 @@ The rounds have a price. Among 400 shards, an object that was lent and never exp
 
 **The second loop was the surprise.** The bench allows one wherever a planner has two cores, as at full size. It was added after 0.1 s at 80% busy, and busy is by the clock, so a wait for a core counts. On the machines a loop
 [ran for 42% of the time and waited for 24%](full-size.md). Each loop has its own sessions, links and budget of packets. With two throughout, a replan took **88.6 µs against 60.7**, and the planner sent 5,180 packets a second against 2,940.
-So that may be much of the 78 µs, but that run did not record its planners' loops.
+That may be part of the 78 µs, but that run did not record its planners' loops. On the 100 real nodes, after this change, planners that were allowed two took no more than those with one: the machines differed by more than that.
+In the one that was profiled, the second loop still had a quarter of the samples.
 
 A planner that is starved for seconds still adds a loop, and if its whole machine is short of time, that makes things worse. So give `--planner-loops 1` there. To count processor time in place of the clock's would mend that, but was not built:
 a program on a crowded machine might then never get the loops that it has asked for.
+
+## Timed in turn
+
+`e708c4f8`, and the same with only these three commits, on an EPYC of 32 cores that ran nothing else. Four planners with their stand-ins ran on cores 16-31, and were measured from their 30th second, with the JIT still at work.
+The plain replan on eight cores ran on 0-15 meanwhile. Each cell has the three runs in order. In the first of the old build the host took much time, and its planners among 400 had not finished within the limit of 85 s.
+
+| µs of the process for a replan | before | after |
+|---|---|---|
+| 400 nodes: two planners in each run | none; 47.9, 54.3; 41.7, 42.0 | 37.5, 37.0; 39.8, 38.7; 43.8, 44.8 |
+| the same, made to use two loops | none; 68.1; 59.5 | 58.2; 56.3; 65.2 |
+| four nodes, as far away | 36.7; 33.5; 30.8 | 26.5; 29.6; 31.2 |
+
+The medians are 45 and 39, but **the ranges overlap, and in the last pair the new build was the slower.** Two loops took 1.3 to 1.55 times what one did in the same run, and sent twice the packets.
+
+| on eight cores: p50 / p99 in ms, and the planners' cores | before | after |
+|---|---|---|
+| 200,000 a second | 6.4 / 45, 3.6; 11.7 / 207, 4.4; 4.1 / 8.2, 3.7 | 3.5 / 6.9, 3.9; 4.5 / 18, 3.6; 3.7 / 7.5, 3.8 |
+| 280,000 | 11 / 43, 4.4; 29 / missed, 5.0; 16 / 159, 4.7 | 4.1 / 10, 3.8; 9.1 / 119, 4.3; 6.6 / 26, 3.8 |
+
+So that is no slower. It is too noisy to be called faster. No answer was wrong.
+
+```sh
+./driftwood bench --plain --orders-per-node 100000 --node-cores 0-7 --planner-cores 8-15 --step=rate=180000,warm-up=13,seconds=1 \
+    --step=rate={200,280}000,warm-up=1,seconds=6 --rate 1000 --warm-up 0 --seconds 1
+```
 
 ## What was tried and left
 
@@ -75,5 +101,6 @@ The 13 µs among four nodes is of a planner that does 50,000 a second or more. A
 | for four, with a round trip of 3 ms | 6,940 | 62 |
 | three real nodes, plain replans, from the bench's cores to one decimal | 6,940; 30,000; 40,000 | 58; 23; 20 |
 
-So the shards added about a quarter, and most of that has now gone. Of the rest, a sixth is packets, which [routing](../wire/ROUTING.md) decides. The replan's own steps take up to twice what they do [in a busy loop](planner-instructions.md), and none of them has a twentieth.
-I suppose that they find the processor's caches and predictors cold, but this machine has no counters to show that.
+So the shards added about a quarter, and about half of that has now gone. Of the rest, a sixth is packets, which [routing](../wire/ROUTING.md) decides. The replan's own steps take up to twice what they do [in a busy loop](planner-instructions.md), and none of them has a twentieth.
+On the 100 real nodes, user time was 80% of a planner's. In two profiles there, the first method had 5%, and is the first touch of a replan after its round trip.
+I suppose that the steps find the processor's caches and predictors cold, but this machine has no counters to show that.
