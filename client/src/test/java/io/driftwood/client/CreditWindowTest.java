@@ -94,9 +94,11 @@ class CreditWindowTest {
     @Test
     void aProgramThatHasStoodStillIsNotOverloaded() {
         grant(0);
-        var unused = List.of(write(), write());
+        var unused = List.of(write(), write(), write());
         stage.pass(100);
-        stage.pause(1500);
+        stage.stall(1500);
+        answer(stage.one(MessageType.WRITE), 0);
+        stage.pause(0);
         List<CompletableFuture<Void>> due = new ArrayList<>();
         for (int i = 0; i < 10; i++, stage.pass(10)) due.add(write());
         assertEquals(0, due.stream().filter(CompletableFuture::isDone).count());
