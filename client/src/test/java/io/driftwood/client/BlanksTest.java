@@ -17,10 +17,12 @@ import io.driftwood.wire.CommitWriter;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Outcome;
+import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** X1: how a commit gets the references of its new objects, and what it sends. */
@@ -193,6 +195,29 @@ class BlanksTest {
         stage.take(MessageType.WRITE);
         links(40);
         assertEquals(40, commitsSent());
+    }
+
+    /** As when a planner moves on to other shards. */
+    @Test
+    void aPoolThatIsNowLittleUsedKeepsFewBlanksAndStillHoldsThem() {
+        for (int i = 0; i < 100; i++, stage.pass(20)) {
+            links(20);
+            answerAllThatAreUp();
+        }
+        linkSteadily();
+        linkSteadily();
+        Reader update = stage.take(MessageType.ROOT_UPDATE).stream()
+                .filter(each -> each.group() == 2)
+                .reduce((earlier, later) -> later)
+                .orElseThrow()
+                .in();
+        update.skip(2 * Long.BYTES + 1);
+        List<Long> held = LongStream.of(update.longs()).boxed().toList();
+        var next = link(8);
+        answerAllThatAreUp();
+        assertTrue(held.contains(result(next).id()));
+        // The scope holds the 2,300 objects that have been made.
+        assertTrue(held.size() < 2300 + 400, () -> held.size() + " are held");
     }
 
     /** Fifty times a second. */

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>A commit that finds a pool empty sends a {@link BlankLease} of its own. At one that has grown it waits for a refill instead,
  *       since leases for single commits would treble the writes of a program that is behind. If the shard gives too few, or the
  *       commit's time has nearly run out, it sends its own after all.
- *   <li>A pool shrinks when it is little used, and lets its blanks go when it is idle. They are then garbage. One that is wanted
+ *   <li>A pool lets most of its blanks go when it is little used, and all when it is idle. They are then garbage. One that is wanted
  *       again soon afterwards is kept for longer the next time, or a slow program would wait at every commit.
  * </ol>
  */
@@ -247,8 +247,18 @@ public final class BlankPools {
                 roots.release(stock);
                 stock = emptyStock();
                 target = MIN_STOCK;
+            } else if (stock.count() > Math.max(MAX_IDLE_STOCK, 4 * target)) {
+                keepOnly(2 * target);
             }
             return false;
+        }
+
+        /** Every root update would list the rest, for minutes. They are copied, since a scan may have yet to visit the old ring. */
+        private void keepOnly(int count) {
+            BlankRing old = stock;
+            stock = emptyStock();
+            for (int i = 0; i < count; i++) stock.addLast(old.peek(i));
+            roots.release(old);
         }
     }
 

@@ -26,6 +26,11 @@ final class BlankRing extends RootHolder {
         count++;
     }
 
+    /** The one that has so many before it. */
+    long peek(int place) {
+        return ring[(first + place) & (ring.length - 1)];
+    }
+
     long removeFirst() {
         int at = first++ & (ring.length - 1);
         long blank = ring[at];
