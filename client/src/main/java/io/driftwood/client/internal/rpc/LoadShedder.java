@@ -36,8 +36,14 @@ final class LoadShedder {
     /** A shorter wait is no proof of an overload by itself, however short a call's deadline is. */
     private static final long MIN_HOPELESS_NS = 1000 * MS;
 
-    /** While only a few shards of many are behind, new work may wait there for this share of its time. Its commit needs the rest. */
+    /** While only a few shards of many are behind, or in a slow spell, new work may wait there for this share of its time. Its commit needs the rest. */
     private static final double LOCAL_SHARE = 0.4;
+
+    /** New work that comes so many times as fast as usual may be more than can be done. */
+    private static final double RISE = 1.25;
+
+    /** The usual rate is the mean over about so long. */
+    private static final long USUAL_NS = 1000 * MS;
 
     private enum State {
         FLOWING,
@@ -68,6 +74,14 @@ final class LoadShedder {
 
     private double flowingRate;
 
+    // When it was last seen to flow, the new work since then, and how much came in a nanosecond while it flowed.
+    private long flowedNs;
+    private long offered;
+    private double usualRate;
+
+    /** The new work that would have come while the program stood still. It comes all at once, and is no rise. */
+    private long overdue;
+
     // When a review last found more resolved, and how many. And whether this queue has ever gone long with none.
     private long progressNs;
     private long reviewedResolved;
@@ -75,6 +89,7 @@ final class LoadShedder {
 
     LoadShedder(long nowNs) {
         sinceNs = nowNs;
+        flowedNs = nowNs;
     }
 
     /** A queue's limit has refused a request, without which the backlog would have grown. */
@@ -88,6 +103,8 @@ final class LoadShedder {
 
     /** A3: the program has not run for so long, which does not count towards a queue's age. */
     void stoodStill(long ns) {
+        flowedNs += ns;
+        overdue = (long) (usualRate * ns);
         if (state != State.QUEUEING) return;
         sinceNs += ns;
         grewNs += ns;
@@ -111,6 +128,10 @@ final class LoadShedder {
         if (commonWaitNs == 0) {
             if (state == State.FLOWING)
                 flowingRate = (flowingRate * PATIENCE_NS + resolved) / (PATIENCE_NS + nowNs - sinceNs);
+            // A queue that has gone with nothing refused was kept up with too.
+            if (state != State.SHEDDING) usualRate = (usualRate * USUAL_NS + offered) / (USUAL_NS + nowNs - flowedNs);
+            flowedNs = nowNs;
+            offered = 0;
             enter(State.FLOWING, nowNs);
         } else if (state != State.QUEUEING) {
             enter(State.QUEUEING, nowNs);
@@ -124,11 +145,13 @@ final class LoadShedder {
 
     /** Whether to refuse new work that would join the lane. */
     boolean refuses(Request request, Lane lane, long nowNs) {
+        if (overdue > 0) overdue--;
+        else offered++;
         if (!hasQueue) return false;
         long timeLeftNs = request.deadlineNs - nowNs;
         long waitedNs = Math.max(lane.newWorkWaitNs(nowNs), lane.begunWaitNs(nowNs));
         boolean isCommon = commonWaitNs > 0 && waitedNs <= 2 * commonWaitNs + QUEUE_NS;
-        if (!isCommon) return isFarBehind(lane, waitedNs, timeLeftNs, nowNs);
+        if (!isCommon || isSlowSpell(timeLeftNs, nowNs)) return isFarBehind(waitedNs, timeLeftNs);
         if (!isTooLong(lane, Math.max(waitedNs, begunWaitNs), timeLeftNs, nowNs)) return false;
         enter(State.SHEDDING, nowNs);
         return true;
@@ -143,11 +166,20 @@ final class LoadShedder {
     }
 
     /** Such a shard has more often a slow machine than too much to do, and then soon catches up or loses its lead. */
-    private static boolean isFarBehind(Lane lane, long waitedNs, long timeLeftNs, long nowNs) {
-        if (waitedNs < PATIENCE_NS) return false;
-        // The round trip that ends a stall says nothing of how fast the queue will empty.
-        boolean hasResumed = lane.hasResumedSince(nowNs - waitedNs - lane.roundTripNs());
-        return Math.max(waitedNs, hasResumed ? 0 : lane.drainNs()) > LOCAL_SHARE * timeLeftNs;
+    private static boolean isFarBehind(long waitedNs, long timeLeftNs) {
+        return waitedNs > Math.max(PATIENCE_NS, LOCAL_SHARE * timeLeftNs);
+    }
+
+    /**
+     * A3: whether the program asks no more than was being done, and has yet to fall far behind. Then the cluster has become slow, as
+     * when nodes restart or a mark begins, and that mostly passes before a deadline does.
+     */
+    private boolean isSlowSpell(long timeLeftNs, long nowNs) {
+        if (isShedding(nowNs) || offered > RISE * usualRate * (nowNs - flowedNs)) return false;
+        boolean hasCollapsed = commonWaitNs > MIN_HOPELESS_NS
+                && !hasStalled
+                && 2.0 * requests * (nowNs - sinceNs) > (double) resolved * timeLeftNs;
+        return !hasCollapsed && !isFarBehind(commonWaitNs, timeLeftNs);
     }
 
     private boolean isTooLong(Lane lane, long waitedNs, long timeLeftNs, long nowNs) {
