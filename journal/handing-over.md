@@ -1,6 +1,6 @@
 # Handing an object to the next claimant
 
-**Decision.** This was built, [taken out](#why-it-was-out-for-a-while), and put back at `de690dd1` so that the last check would cover it. It has not been timed. A leader wakes the next claimant when the last one's withdrawal *enters* its log, and holds that claimant's read until the withdrawal is applied (X9, `TurnCaller`). Both are hints, and no format changes.
+**Decision.** This was built, [taken out](#why-it-was-out-for-a-while), and put back at `de690dd1` so that the last check would cover it. On real processes it gains [half](#on-real-processes). A leader wakes the next claimant when the last one's withdrawal *enters* its log, and holds that claimant's read until the withdrawal is applied (X9, `TurnCaller`). Both are hints, and no format changes.
 **It shortens [standing-queue](bugs/standing-queue.md), and does not end it.**
 
 **The problem.** A claimant learnt of its turn only by renewing its claim, which is a logged write. Then it read. So an object stood idle for over a write's time in every turn.
@@ -25,6 +25,15 @@ Commits in 3 s on one counter, in the simulator, with up to 5 ms each way and on
 | **both** | **165** |
 
 The first two are the planted bugs `next-claimant-not-woken` and `woken-read-not-held`.
+
+## On real processes
+
+Sixteen programs in one JVM each incremented one counter by transactions, on three nodes, for 4 s after 5. The builds ran in turn, beside another benchmark on other cores. They differed in [the pools of blanks](slow-shards.md) too, which this does not use.
+
+| | commits a second |
+|---|---|
+| with no wake, and no read held | 398, 338, 374 |
+| **with both** | **579, 569, 458** |
 
 ## What else was tried
 
