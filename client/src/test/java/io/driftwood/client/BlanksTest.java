@@ -184,6 +184,22 @@ class BlanksTest {
         }
     }
 
+    @Test
+    void amongManyShardsSoDoesABusyOne() {
+        stage.openShards(40);
+        for (int shard = 1; shard <= 40; shard++) {
+            Place place = Place.onShard(shard);
+            var unused = scope.async().transactOnce(tx -> completedFuture(tx.create(place, Draft.of())));
+            answerAllThatAreUp();
+        }
+        for (int i = 0; i < 210; i++, stage.pass(20)) {
+            if (i == 150) stage.down.add(2);
+            var linked = links(8);
+            answerAllThatAreUp();
+            assertTrue(linked.stream().allMatch(CompletableFuture::isDone), "after " + 20 * i + " ms");
+        }
+    }
+
     /** As when it is also the home, and the transactions are waiting for their reads. */
     @Test
     void aPoolThatIsIdleWhileItsShardIsSilentKeepsItsBlanks() {

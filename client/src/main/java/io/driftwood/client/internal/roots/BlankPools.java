@@ -53,6 +53,12 @@ public final class BlankPools {
     /** A pool that is in steady use has blanks for at least so many reviews, which is about as long as a busy machine stalls. */
     private static final int REVIEWS_IN_STOCK = 3;
 
+    // Among few shards that holds only for small pools. A stall there delays most work anyway, and the heap may be so
+    // small that
+    // blanks would lengthen its cycles (journal/slow-shards.md).
+    private static final int FEW_SHARDS = 32;
+    private static final int MAX_RESERVE_AMONG_FEW = 96;
+
     private static final int MIN_KEPT_REVIEWS = 2;
     private static final int MAX_KEPT_REVIEWS = 120;
     private static final long REFILL_NS = 2000 * MS;
@@ -234,7 +240,9 @@ public final class BlankPools {
         boolean review() {
             // Commits gather behind a silent shard, and will all want their blanks at once.
             if (locators.isSilent(shard)) return false;
-            target = Math.max(MIN_STOCK, Math.min(MAX_STOCK, (target + REVIEWS_IN_STOCK * usedLately) / 2));
+            if (usedLately < target) target = Math.max(MIN_STOCK, target / 2);
+            int maxReserve = byClass.all().size() > FEW_SHARDS ? MAX_STOCK : MAX_RESERVE_AMONG_FEW;
+            target = Math.max(target, Math.min(maxReserve, REVIEWS_IN_STOCK * usedLately));
             idleReviews = usedLately == 0 ? idleReviews + 1 : 0;
             usedLately = 0;
             if (idleReviews > MAX_KEPT_REVIEWS) {
