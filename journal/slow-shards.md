@@ -44,6 +44,8 @@ Refusals come in a few spells, so the failures in the first four rows differ by 
   and they count as its share of the program's requests. In `BlanksTest`, 200 leases became under 10.
 - **b** shows no gain in the wait beyond chance. It is kept because without it a commit waits behind another shard's queue, which `CreditWindowTest` shows, and at full size a busy pool shares a window of about four requests.
 - **c.** A pool held 0.25 to 1 s of its use, and was let go after a second in which its shard had answered no read. A pool that is then little used now drops its surplus, or a planner would list some 46,000 stale blanks in its root updates. That is by arithmetic, and was not timed.
+  **At first every pool had the larger stock,** and the tables here are of that. In `OverloadTest`'s heap of 86,000 objects the second cycle of an overload then ended after 7.6 to over 8 s, and the test failed. With at most 64 more than a review's use it ended after 7.0 to 7.8.
+  Now a program that makes objects on 32 shards or fewer keeps a reserve of at most 96, and it ends after 5.8 to 6.8.
 - **d.** Among hundreds of shards some queue always stands, so the backlog was compared with one from long ago. And with short queues at many shards, one long one made the whole program strict.
 
 ## On 100 machines, and the slow spell
@@ -53,7 +55,7 @@ With a to f, 24 of 15.6 million replans failed, against 1,553 before, nearly all
 I did not trace them. By the code, two estimates can refuse so early, and both multiply a queue by one slow round trip. The one for a lone queue is deleted. The program-wide ones now apply only if new work comes a quarter faster than it did while it flowed.
 Otherwise the cluster has been seen to do this rate, and is taken to be in a slow spell. That ends when waits of two fifths of the deadline are common, or after a second if the backlog would take half of it at the rate that is being done.
 
-SPELL
+`LoadShedderTest` holds these rules. **They have not run on machines.** The price is that a cluster which has really lost capacity, at an unchanged load, begins to refuse after one to four seconds, and not under one.
 
 ## What was weighed
 
@@ -83,7 +85,7 @@ Three runs each, in turn, on a machine that ran nothing else. The old build also
 | stored over live, at 20,000 a second | 1.14; 1.13; 1.14 | 1.17; 1.21; 1.19 |
 | p99 of 3,000 bookings a second, ms | 7.8; 7.8; 7.6 | 7.3; 7.8; 7.6 |
 
-The larger pools are the 5% more that is stored, in a heap of 1.4 million objects.
+I take the 5% more that is stored to be the larger pools, which so few shards no longer have.
 
 ## What stands in the way
 
