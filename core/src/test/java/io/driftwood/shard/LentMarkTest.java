@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** G15: something happens at every possible moment of a mark whose second thread takes one step for each of the loop's turns. */
@@ -117,24 +116,6 @@ class LentMarkTest {
             for (int i = 0; i < 10; i++) scene.turn();
             assertFalse(scene.rig.poll().passive());
         });
-    }
-
-    @Test
-    void theLoopTakesNoEmptyTurnsWhileALoanIsPaidFor() {
-        try (Rig rig = new Rig(1 << 30, CollectorSettings.DEFAULT)) {
-            rig.setRoot(rig.allocate(LongStream.generate(() -> rig.allocate(rig.allocate()))
-                    .limit(2000)
-                    .toArray()));
-            rig.barrierOn(1);
-            rig.trace(1);
-            rig.settle();
-            assertFalse(rig.poll().passive(), "it goes to sleep with work left");
-            for (int i = 0; i < 4; i++) {
-                rig.nowNs += PROGRESS_NS;
-                rig.settle();
-            }
-            assertTrue(rig.poll().passive());
-        }
     }
 
     @Test

@@ -4,8 +4,7 @@ package io.driftwood.gc.shard;
  * Decides how much a leader traces in each turn. Work is counted in objects and references visited.
  *
  * <p>A request passes through many turns, and waits for a slice in each. So a trace is spread as thinly as will keep up with
- * allocation. A loop that has time to spare takes more turns, with the least slice in each. But it sleeps until a loan is paid for, since
- * such turns would do nothing, and the machine's other processes may want the core.
+ * allocation. A loop that has time to spare takes more turns, with the least slice in each.
  */
 final class SlicePacer {
     /** With two or three references in an object, the heap is marked by the time that it has grown by a seventh. */
@@ -13,12 +12,6 @@ final class SlicePacer {
 
     /** However little is allocated, a trace gets about a twentieth of the loop's time. */
     private static final long NS_PER_MIN_WORK = 400;
-
-    /** G15: a loan is paid for at this rate besides, which is about what empty turns would add. */
-    private static final long NS_PER_REPAID_WORK = 700;
-
-    /** A smaller debt takes only a few turns, and is not worth a timer. */
-    private static final long MIN_DEBT_TO_SLEEP = 1024;
 
     /** References are leased in bursts, so the work that they bring is spread over about this long. */
     private static final long SMOOTHING_NS = 20_000_000;
@@ -68,7 +61,7 @@ final class SlicePacer {
         long elapsedNs = nowNs - startNs;
         long due = Math.max(owed * Math.min(elapsedNs, SMOOTHING_NS) / SMOOTHING_NS, elapsedNs / NS_PER_MIN_WORK);
         if (wasTracing) late += elapsedNs / NS_PER_MIN_WORK;
-        if (isInDebt()) credit = isLate() ? 0 : Math.min(0, credit + elapsedNs / NS_PER_REPAID_WORK);
+        if (isInDebt() && isLate()) credit = 0;
         long earned = Math.min(due, MAX_CREDIT - credit);
         credit += earned;
         owed = Math.max(0, owed - earned);
@@ -98,12 +91,6 @@ final class SlicePacer {
 
     private boolean isLate() {
         return late > MAX_CREDIT;
-    }
-
-    /** About how long until time alone has paid for the last loan, or 0 if that is not worth sleeping for. */
-    long restNs() {
-        if (credit > -MIN_DEBT_TO_SLEEP) return 0;
-        return -credit * NS_PER_MIN_WORK * NS_PER_REPAID_WORK / (NS_PER_MIN_WORK + NS_PER_REPAID_WORK);
     }
 
     /** G15. A loan's work is paid for as if the loop had done it, or a short turn would begin one whatever had been allocated. */

@@ -47,15 +47,6 @@ class SlicePacerTest {
     }
 
     @Test
-    void aLoopMaySleepUntilALoanIsPaidFor() {
-        pacer.end(pacer.begin(0, 0), 25_600, true, 0);
-        long restNs = pacer.restNs();
-        assertEquals(6500 * US, (double) restNs, 100 * US);
-        pacer.end(pacer.begin(0, restNs), 0, true, restNs);
-        assertFalse(pacer.isInDebt());
-    }
-
-    @Test
     void loansThatEachTakeLongStillKeepTheLeastPace() {
         assertTrue(lendUntilScanned(5_000_000, 120_000 * US) < 6_500_000 * US);
     }
