@@ -16,6 +16,8 @@ import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** G15: what a loan does while the loop goes on. Each object of the first word is a root, and points to one of the second. */
 class TracerTest implements Loop, Tracer.Policy {
@@ -34,6 +36,8 @@ class TracerTest implements Loop, Tracer.Policy {
                     turn),
             new GcCounters(turn));
     private long skippedRoots;
+    private int rootWords = 1;
+    private int mostHandedOn;
 
     TracerTest() {
         for (int slot = 0; slot < 128; slot++) heap.create();
@@ -89,9 +93,28 @@ class TracerTest implements Loop, Tracer.Policy {
         assertEquals(0, tracer.marked().word(1));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theLargestLoanHandsOnNoMoreAtOnceThanASmallerOne(boolean isShutOut) {
+        rootWords = 1024;
+        Writer image = new Writer().i64(ObjectLayout.header(0, 8, 0, 0));
+        for (int field = 0; field < 8; field++) image.i64(Refs.of(2, field, 1));
+        for (int slot = 128; slot < 64 * rootWords; slot++)
+            heap.fill(Refs.slot(heap.create()), image.array(), 0, image.length());
+        tracer.begin(null, (_, count) -> count);
+        tracer.lendBatchesOf(1 << 17);
+        while (tracer.hasGrey()) {
+            tracer.scan(1000);
+            if (isShutOut) heap.gate.close();
+            while (!loans.isEmpty()) loans.remove().run();
+            tracer.takeBack();
+        }
+        assertTrue(mostHandedOn > 0 && mostHandedOn < 170_000, () -> mostHandedOn + " edges");
+    }
+
     @Override
     public long grey(int word) {
-        return word == 0 ? -1 : 0;
+        return word < rootWords ? -1 : 0;
     }
 
     @Override
@@ -105,7 +128,9 @@ class TracerTest implements Loop, Tracer.Policy {
     }
 
     @Override
-    public void remote(long[] refs, int count) {}
+    public void remote(long[] refs, int count) {
+        mostHandedOn = Math.max(mostHandedOn, count);
+    }
 
     @Override
     public void offloadSteps(BooleanSupplier step, Runnable then) {
