@@ -4,7 +4,7 @@
 A program takes no relay while its frames fit its budget. A home asks who leads at only a few late shards, and looks only at the queues that have changed.
 
 Among 400 simulated nodes at 100,000 replans a second, a node sends 1,930 packets where it sent 3,480, and its loop is 9.6% busy where it was 16.2. **The target of 0.15 of a core is missed, and [on machines](#on-machines) little of that gain showed.**
-Every other figure here is simulated, from one seed unless two are given. Times are p50 / p99 in ms.
+Outside that section every figure is simulated, from one seed unless two are given. Times are p50 / p99 in ms.
 
 ## The count
 
@@ -83,6 +83,9 @@ Turns that were spaced would be 2,000 at most, so either the nodes often saw no 
 Simulated on 100 nodes at 250 each, with few stalls, that takes 3,860 turns to 1,760, and the loop from 17.3% busy to 11.7. A replan goes from 8.7 / 16.9 to 9.8 / 18.1. It has not run on machines.
 
 The busiest relay passed on five times the mean's frames, presumably because programs keep a relay until it stalls, and so gather at those that don't. That was left: to send them back to their columns would load the poorest machines again, and [have them change routes more often](slow-machines-routes.md).
+
+**Four nodes on one quiet machine** ran in turn with `--plain --rate 150000`, at `1581c883` and `4e99f3c7`. Before, they did 25,800, 27,600 and 26,400 replans for a second of the nodes' processors, at a p99 of 5.8, 5.0 and 5.2.
+After, they did 25,800, 28,100 and 26,900, at 6.0, 4.6 and 6.1. So the cost is the same, and three runs can't tell the p99s apart. Each build's second run stored over 1.5 times its live objects, on a heap of a fifth of the usual size.
 
 ## Rejected
 
