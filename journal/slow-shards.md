@@ -16,7 +16,7 @@ These figures were set from the real run's tables before any change was tried. T
 | the machines, 400 nodes | 0.6% | 116; 1,780 | 8; 11 | 615; 552 |
 | simulated, the ten runs below | 0 to 0.25% | 100 to 155; 790 to 1,880 | 3 to 11; 1 to 12 | 80 to 330; 30 to 350 |
 
-It has no tunnel, relays' queues or hand-offs, and its planners are seldom too starved to keep up. A remote pool is used a tenth as fast as at full size. Earlier forms of it, with no slow mark, failed 0 to 0.55% in 17 runs of 30 or 40 nodes.
+It has no tunnel, relays' queues or hand-offs, and its planners are seldom too starved to keep up. A remote pool is used a tenth as fast as at full size. Earlier forms of it, with no slow mark, failed 0 to 0.55% in 17 runs of 30 or 40 nodes. With it, five runs of only 15 s had one failure.
 
 ## Each change
 
@@ -30,7 +30,7 @@ All figures are simulated. Each row adds to the last. The five runs are seeds 1 
 | c: stock for 1.5 to 3 s, kept while the shard is silent | 0, 143, 0, 56, 315 | 1.8 | 77 | 1,611 |
 | d: the program's state goes by the common wait | 154, 143, 0, 10, 0 | 1.7 | 78 | 1,642 |
 | e: its own stalls don't count | 22, 91, 0, 3, 0 | 1.8 | 76 | 1,640 |
-| f: a lone queue has two fifths of the deadline, not a quarter | 0, 11, 0, 0, 0 | 1.7 | 72 | 1,613 |
+| f: a lone queue has two fifths of the deadline, not a quarter | 0, 11, 0, 0, 0 | 1.6 | 73 | 1,613 |
 | for comparison: e with unlimited credit | 0, 0, 5, 0, 0 | 2.2 | 87 | 1,639 |
 
 Refusals come in a few spells, so the failures in the first four rows differ by chance. Five more runs were not tuned to: seeds 11 to 14 of 40 and 12, and 15 of 10 and 48.
@@ -50,12 +50,12 @@ Refusals come in a few spells, so the failures in the first four rows differ by 
 
 ## On 100 machines, and the slow spell
 
-With a to f, 24 of 15.6 million replans failed, against 1,553 before, nearly all of those on one starved planner. Other changes came with it. Every failure was a refusal, in seconds whose p99 was under 400 ms. So were all 6,080 in a zone's restart, when no call reached its deadline.
+With a to f, 24 of 15.6 million replans failed, and 78 in the minute before, against 1,553 before, nearly all of those on one starved planner. Other changes came with it. Every failure was a refusal, in seconds whose p99 was under 400 ms. So were all 6,080 in a zone's restart, when no call reached its deadline.
 
 I did not trace them. By the code, two estimates can refuse so early, and both multiply a queue by one slow round trip. The one for a lone queue is deleted. The program-wide ones now apply only if new work comes a quarter faster than it did while it flowed.
 Otherwise the cluster has been seen to do this rate, and is taken to be in a slow spell. That ends when waits of two fifths of the deadline are common, or after a second if the backlog would take half of it at the rate that is being done.
 
-`LoadShedderTest` holds these rules. **They have not run on machines.** The price is that a cluster which has really lost capacity, at an unchanged load, begins to refuse after one to four seconds, and not under one.
+`LoadShedderTest` holds these rules. With them, and the other changes of that day, none failed in seeds 2 and 11 of the simulation. **They have not run on machines.** The price is that a cluster which has really lost capacity, at an unchanged load, begins to refuse after one to four seconds, and not under one.
 
 ## What was weighed
 
@@ -89,6 +89,6 @@ I take the 5% more that is stored to be the larger pools, which so few shards no
 
 ## What stands in the way
 
-- **The p99 fell by under a tenth.** What is left of the slowest 1% is the stalls themselves: the planner's own, and those of the order's home, which a replan meets twice.
+- **The p99 fell little:** by 3% in the first five runs, and 9% in the others. What is left of the slowest 1% is the stalls themselves: the planner's own, and those of the order's home, which a replan meets twice.
 - A pool has at most 6,144 blanks, so that it fits in a root update. At full size a remote pool then lasts 0.5 to 1 s, where it lasted 0.35 to 0.7.
 - A shard that has just been taken on has only a small pool, so those commits wait for one round trip. To spare them that, the program would have to say what it is about to use.
