@@ -13,11 +13,9 @@ so that two records can change places. A flat record's `put` did not even read t
 **Fix.** By its values alone, half of a swap is just like a stale put, so the client goes by places. `Placing` has the rules.
 
 - A record that is stored with more than its class has remembers its object, its entry (map and key, or list and index), and its path inside the value. A collection's handles remember their entry too.
-- Put back there, it is merged as a constructed one is, so what is stored now stays, even if it has been cleared. Elements that look alike go by what they carry, and are refused if that has changed. So if a newer program only exchanges its data among them, that counts as a reordering, which the write undoes.
-- That alone breaks an undo: after `put(k, b)`, `put(k, a)` would give `a` the newer data of `b`. So the client notes where it has put something else, once that has committed. Only the readings of a place keep its notes,
-  so nothing depends on when the JVM collects.
-- A record that was read by a handle has only part of a place. If the handle came from the same entry, it is refused unless the very object is there, since the handle may have been read after it left.
-  If it came from a root or a field, it is refused over a lookalike, or by `createInPlaceOf`. All of these only where the newer data differs.
+- Put back there, it is refused if the newer data is no longer what it was read with, even if that has been cleared. **Places only ever add refusals.** What is stored is what 0.2.0 stores, so a wrong guess gives no record another's data.
+- That alone would refuse an undo, `put(k, b)` and then `put(k, a)`. So the client notes where it has put something else, once that has committed. Only the readings of a place keep its notes, so nothing depends on when the JVM collects.
+- A handle from a root or a field has no entry, and its object may have been replaced. There other newer data refuses the write if the two look alike, or if `createInPlaceOf` is given the very record.
 
 Python had two of the same faults. An instance that was read by a handle filled a component that had been cleared, and an undo took the other value's components. Both are now refused, as Python refuses any move over other data.
 
@@ -32,18 +30,14 @@ To tell that from a move, every handle that is decoded would have to remember it
 - To note a move when it is made, and not at the commit. A second attempt at an undo would then find its record at home, and keep the other's data.
 - To keep what is stored whenever the two look alike, with no places. Two prices of five, in different currencies, could not be swapped.
 
-**What an independent check found in the first version.** Four wrong results that 0.2.0 does not give, and two gaps.
+**To keep what is stored, in place of refusing, was built and taken out.** It is what a user would like, and it is right only if the client sees every way in which something else gets to a place. An independent check found, in two batches,
+eight that it did not: an earlier handle put back, a handle read late, a peek, a set through a bare handle, null, and three with a list's lookalikes. Each gave a record another's data, with no rival writer, where 0.2.0 is right.
+I closed the first batch one by one, and the second showed that to be the wrong way. With a refusal, a missed way costs an error.
 
-| what went wrong | what was done |
-|---|---|
-| Lookalikes in a list were paired in the order in which they had been read. A reversed list that was stored twice exchanged their data. | That rule is gone. |
-| A key's own earlier handle, put back there, did not count as something else. | Only a copy that the same transaction has made in its place is spared. |
-| A record that was read by its key's old handle was put back over a lookalike, which may be a twin that has been moved there. | It is refused. |
-| Null did not count as something else. | It does, in an object's own components. |
-| A lookalike that joined a list took the stored element from the one that was put back. | That one has the first claim. |
-| `createInPlaceOf` displaced the key's value though its copy went elsewhere. | Its handle carries that until it is stored. |
+**What is still refused that 0.2.0 stored.** An undo that the client did not see coming, as those above. One of a list's lookalikes in the place of another. Some moves to or from a root's or a field's handle. In Python, a put-back after an attempt
+that removed the key and then failed. Removing the value first gets past each. In Python, an instance that is put back after a whole dict has been put there keeps that dict's components, as in 0.2.0, since a dict may be a change of the same thing.
 
-**Tests.** `PutBackTest`, and `InheritanceTest.aRecordThatIsPutBackDoesNotUndoWhatANewerProgramHasWrittenSince`, which had expected a refusal and now expects the newer value. The model of `TwoVersionsFuzzTest` has places, in `ModelPlaces`.
+**Tests.** `PutBackTest`, and `InheritanceTest.aRecordThatIsPutBackDoesNotUndoWhatANewerProgramHasWrittenSince`. The model of `TwoVersionsFuzzTest` has places, in `ModelPlaces`.
 In Python, `test_one_that_was_read_by_a_handle_does_not_undo_a_clearing` and `test_an_undo_does_not_take_what_the_other_had`.
 
 **Cost.** Counted, not timed. A read or a write of a collection's entry makes one or two more objects of about 32 bytes. A record with nested ones makes three, and is walked once more. Reading a flat record by its handle makes none.

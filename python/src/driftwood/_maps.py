@@ -108,7 +108,7 @@ class _Opened:
             return
         entry, rest = self.entry_at(key), lacking.get(value)
         is_moved = rest and (rest.entry != entry or rest.tenure is not self._tenure(entry))
-        if value is None or is_moved or (isinstance(value, Handle) and value._entry != entry):
+        if value is None or is_moved or isinstance(value, Handle):
             self._cluster.tenures.pop(entry[1:], None)
 
     def entries(self, rows: list[Any]) -> list[Entry[Any]]:

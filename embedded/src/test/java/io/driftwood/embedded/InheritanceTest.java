@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
-/** A record that was read elsewhere is stored with just what it was read with, and only one that was constructed inherits. */
+/** A record that was read is stored with just what it was read with, and only one that was constructed inherits. */
 @WithDriftwood
 class InheritanceTest {
     @HeapName("Fare")
@@ -132,7 +132,7 @@ class InheritanceTest {
             map.put(now, "k", ANN);
             OldFare read = requireNonNull(oldMap.get(old, "k"));
             map.put(now, "k", new NewFare("Ann", 700));
-            oldMap.put(old, "k", read);
+            assertThrows(WrongTypeException.class, () -> oldMap.put(old, "k", read));
             assertEquals(new NewFare("Ann", 700), map.get(now, "k"));
         }
     }

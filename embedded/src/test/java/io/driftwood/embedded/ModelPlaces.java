@@ -23,7 +23,7 @@ final class ModelPlaces {
         UNSURE
     }
 
-    private record Read(List<?> place, long time, boolean isByHandle) {}
+    private record Read(List<?> place, long time) {}
 
     /** @param by null for a removal, a handle, or a new entry */
     private record Put(long time, @Nullable Read by, boolean isReturn) {}
@@ -32,7 +32,6 @@ final class ModelPlaces {
     private Map<List<?>, Put> committed = Map.of();
     private Map<List<?>, Put> puts = new HashMap<>();
     private long time;
-    private boolean isByHandle;
 
     /** How many records have been put back. */
     int putBack;
@@ -52,13 +51,12 @@ final class ModelPlaces {
         committed = puts;
     }
 
-    void beginRead(boolean byHandle) {
-        isByHandle = byHandle;
+    void beginRead() {
         time++;
     }
 
     void noteRead(Object record, List<?> place) {
-        if (!place.isEmpty()) reads.put(record, new Read(place, time, isByHandle));
+        if (!place.isEmpty()) reads.put(record, new Read(place, time));
     }
 
     boolean knows(Object record) {
@@ -69,11 +67,6 @@ final class ModelPlaces {
     void noteIfEmpty(List<?> place, @Nullable Object value) {
         if (Arrays.asList(null, Optional.empty(), List.of(), Set.of(), Map.of()).contains(value))
             noteReplaced(place, null);
-    }
-
-    boolean wasReadByHandle(Object record) {
-        Read read = reads.get(record);
-        return read != null && read.isByHandle;
     }
 
     /** @param record null unless it has gone into an empty entry */

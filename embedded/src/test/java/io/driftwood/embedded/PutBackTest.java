@@ -2,6 +2,7 @@ package io.driftwood.embedded;
 
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.driftwood.client.Driftwood;
@@ -19,13 +20,14 @@ import io.driftwood.client.typed.TypedScope;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
-/** A record that goes back where it was read leaves the newer data there as it is by now. */
+/** A record that goes back where it was read is refused if the newer data there has changed. */
 @WithDriftwood
 class PutBackTest {
     @HeapName("Cargo")
@@ -93,6 +95,11 @@ class PutBackTest {
         return requireNonNull(oldOrders.get(old, key));
     }
 
+    private static void assertRefused(Runnable write) {
+        RuntimeException thrown = assertThrows(RuntimeException.class, write::run);
+        assertInstanceOf(WrongTypeException.class, thrown instanceof CompletionException ? thrown.getCause() : thrown);
+    }
+
     private Handle<OldOrder> handle() {
         return requireNonNull(oldOrders.handle(old, "k"));
     }
@@ -122,8 +129,11 @@ class PutBackTest {
                     orders.put(now, "k", new Order(4, 9, hazards.get(0)));
                     OldOrder stale = read.get();
                     orders.put(now, "k", new Order(4, 8, hazards.get(1)));
+                    assertRefused(() -> write.accept(stale));
+                    assertEquals(new Order(4, 8, hazards.get(1)), orders.get(now, "k"));
+                    orders.put(now, "k", new Order(4, 8, hazards.get(0)));
                     write.accept(stale);
-                    assertEquals(new Order(4, 9, hazards.get(1)), orders.get(now, "k"));
+                    assertEquals(new Order(4, 9, hazards.get(0)), orders.get(now, "k"));
                 }
             }
         }
@@ -147,7 +157,7 @@ class PutBackTest {
             OldCrate read =
                     indexed.find(early, byWeight, 9L).findAny().orElseThrow().value();
             crates.put(late, "k", new Crate(9, "explosive"));
-            indexed.put(early, "k", read);
+            assertRefused(() -> indexed.put(early, "k", read));
             assertEquals(new Crate(9, "explosive"), crates.get(late, "k"));
         }
     }
@@ -176,7 +186,7 @@ class PutBackTest {
                     oldList.stream(old).findAny().orElseThrow().value());
             list.update(now, 0, was -> EXPLOSIVE);
             for (OldOrder read : reads) {
-                oldList.update(old, 0, was -> read);
+                assertRefused(() -> oldList.update(old, 0, was -> read));
                 assertEquals(EXPLOSIVE, list.get(now, 0));
             }
         }
@@ -188,7 +198,7 @@ class PutBackTest {
         Handle<OldOrder> same = order.as(OldOrder.class);
         for (OldCargo read : List.of(old.get(same).cargo, old.transact(tx -> tx.get(same, OldOrder.CARGO)))) {
             now.set(order, Order.CARGO, EXPLOSIVE.cargo);
-            old.set(same, OldOrder.CARGO, read);
+            assertRefused(() -> old.set(same, OldOrder.CARGO, read));
             assertEquals(EXPLOSIVE.cargo, now.get(order).cargo);
         }
     }
@@ -212,7 +222,7 @@ class PutBackTest {
                 oldOrders.put(old, "k", a);
                 assertEquals(SAFE, orders.get(now, "k"));
                 orders.put(now, "k", EXPLOSIVE);
-                oldOrders.put(old, "k", a);
+                assertRefused(() -> oldOrders.put(old, "k", a));
                 assertEquals(EXPLOSIVE, orders.get(now, "k"));
             }
         }
@@ -243,7 +253,7 @@ class PutBackTest {
                     throw new IllegalStateException();
                 }));
         orders.put(now, "k", EXPLOSIVE);
-        oldOrders.put(old, "k", a);
+        assertRefused(() -> oldOrders.put(old, "k", a));
         assertEquals(EXPLOSIVE, orders.get(now, "k"));
     }
 
@@ -261,15 +271,13 @@ class PutBackTest {
     }
 
     @Test
-    void anElementKeepsItsOwnWhenALookalikeJoinsIt() {
+    void anElementIsRefusedThoughALookalikeJoinsIt() {
         OldCargo toxic = stored("j", new Order(4, 9, "toxic")).cargo;
         for (OldCargo joins : List.of(toxic, new OldCargo(9))) {
             Handle<Hold> hold = now.allocate(Hold.class, new Hold(stack("none"), Map.of()));
             Handle<OldHold> same = hold.as(OldHold.class);
             List<OldCargo> both = List.of(joins, old.get(same).stack.get(0));
             now.set(hold, Hold.STACK, stack("explosive"));
-            old.set(same, OldHold.STACK, both);
-            assertEquals(stack(joins == toxic ? "toxic" : "", "explosive"), now.get(hold).stack);
             assertThrows(WrongTypeException.class, () -> old.set(same, OldHold.STACK, both));
         }
     }
@@ -307,7 +315,7 @@ class PutBackTest {
         Handle<OldOrder> first = handle();
         old.update(tx -> oldOrders.put(tx, "other", tx.createInPlaceOf(first, b)));
         orders.put(now, "k", EXPLOSIVE);
-        oldOrders.put(old, "k", a);
+        assertRefused(() -> oldOrders.put(old, "k", a));
         assertEquals(EXPLOSIVE, orders.get(now, "k"));
     }
 
@@ -322,7 +330,7 @@ class PutBackTest {
         Handle<OldHold> same = hold.as(OldHold.class);
         Map<String, OldCargo> read = old.get(same).bays;
         now.set(hold, Hold.BAYS, Map.of("Aa", EXPLOSIVE.cargo, "BB", OTHER.cargo));
-        old.set(same, OldHold.BAYS, read);
+        assertRefused(() -> old.set(same, OldHold.BAYS, read));
         assertEquals(EXPLOSIVE.cargo, now.get(hold).bays.get("Aa"));
         old.set(same, OldHold.BAYS, Map.of("Aa", requireNonNull(read.get("BB")), "BB", requireNonNull(read.get("Aa"))));
         assertEquals(Map.of("Aa", OTHER.cargo, "BB", SAFE.cargo), now.get(hold).bays);

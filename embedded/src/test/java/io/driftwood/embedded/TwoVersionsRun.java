@@ -206,7 +206,7 @@ final class TwoVersionsRun implements AutoCloseable {
             if (!isReadable(source, type)) model.expectRefusal();
             Object value = call.get();
             assertEquals(view(source, type), value);
-            model.places.beginRead(false);
+            model.places.beginRead();
             // A message is nowhere that a record can be put back.
             model.noteRead(value, source, List.of(isMap || at.home == Home.LIST ? at : new Object()), values::noteRead);
             return value;
@@ -289,7 +289,7 @@ final class TwoVersionsRun implements AutoCloseable {
                 if (!isReadable) model.expectRefusal();
                 Object read = tx.get(handle(), field);
                 assertEquals(like, read);
-                model.places.beginRead(true);
+                model.places.beginRead();
                 model.noteRead(read, old, List.of(cell, part.getName()), values::noteRead);
                 like = read;
             }

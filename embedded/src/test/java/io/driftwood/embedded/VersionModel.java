@@ -177,8 +177,8 @@ final class VersionModel {
         // Added fields that are all empty are left out, unless the object is made over the old one.
         boolean isOverOld = old != null
                 && old.type.equals(made.type)
-                && (way == ModelPlaces.Way.PUT_BACK
-                        || (!readFrom.containsKey(record) && hasMoreInside(old, record.getClass())));
+                && !readFrom.containsKey(record)
+                && hasMoreInside(old, record.getClass());
         boolean areEmpty = unknown.entrySet().stream()
                 .allMatch(each -> each.getKey().equals("note") ? "".equals(each.getValue()) : isEmpty(each.getValue()));
         if (areEmpty && !isOverOld) made.components.keySet().removeAll(unknown.keySet());
@@ -205,11 +205,9 @@ final class VersionModel {
         Stored old = replaced != null && replaced.type.equals(name) ? replaced : new Stored(name, Map.of());
         if (old != replaced) refuseToLose(replaced, type);
         Stored source = readFrom.get(record);
-        if (source != null && way == ModelPlaces.Way.PUT_BACK && (old == replaced || at.size() > 1))
-            return putBack(record, source, old, at);
         List<?> within = at;
         if (source != null) {
-            mayRefuse |= way == ModelPlaces.Way.UNSURE && readsAs(old, type, record) && !old.equals(source);
+            if (old == replaced || at.size() > 1) refuseStale(record, old, at, way);
             refuseToWipe(old, source, type);
             old = source;
             within = NOWHERE;
@@ -229,25 +227,39 @@ final class VersionModel {
         return new Stored(name, components);
     }
 
-    /** What is stored there stays. What it was read with fills in only where nothing more is. */
-    private Stored putBack(Object record, Stored source, Stored old, List<?> at) {
+    /** A record that is put back must not undo a change to what it has no place for. */
+    private void refuseStale(Object record, @Nullable Stored stored, List<?> at, ModelPlaces.Way way) {
+        Stored source = readFrom.get(record);
+        if (source == null || way == ModelPlaces.Way.MOVED) return;
         Class<?> type = record.getClass();
-        boolean isObject = at.size() == 1;
-        mayRefuse |= places.wasReadByHandle(record) && !old.equals(source);
-        Map<String, @Nullable Object> components = unknownIn(old, type);
-        if (!isObject && !hasMore(old, type)) components = unknownIn(source, type);
-        else if (!isObject && components.isEmpty() && type.getEnclosingClass() == TwoVersions.Old.class)
-            components = unknownIn(source, type);
+        Stored old = stored != null && stored.type.equals(source.type) ? stored : source;
+        mayRefuse |= !old.equals(source) && (way == ModelPlaces.Way.PUT_BACK || readsAs(old, type, record));
+        if (way == ModelPlaces.Way.UNSURE) return;
+        unknownIn(old, type).forEach((name, value) -> {
+            Object carried = source.components.get(name);
+            boolean differs = !Objects.equals(value, carried) && !(isEmpty(value) && isEmpty(carried));
+            if (differs && !name.equals(TwoVersions.RETIRED)) expectRefusal();
+        });
         for (RecordComponent part : type.getRecordComponents()) {
             String name = Declaration.nameOf(part);
-            Object was = old.components.get(name);
-            Object value = componentOf(part, record);
-            Object merged = write(value, part.getGenericType(), was, inside(at, name));
-            if (!hasMore(was, part.getGenericType()))
-                merged = write(value, part.getGenericType(), source.components.get(name), NOWHERE);
-            components.put(name, merged);
+            refuseStaleIn(componentOf(part, record), old.components.get(name), inside(at, name));
         }
-        return new Stored(source.type, components);
+    }
+
+    private void refuseStaleIn(@Nullable Object value, @Nullable Object stored, List<?> at) {
+        if (value instanceof Optional<?> optional) refuseStaleIn(optional.orElse(null), stored, at);
+        if (value instanceof Record) refuseStale(value, (Stored) stored, at, places.wayOf(value, at));
+        if (value instanceof Map<?, ?> map)
+            map.forEach((key, each) ->
+                    refuseStaleIn(each, stored instanceof Map<?, ?> old ? old.get(key) : null, inside(at, key)));
+        if (!(value instanceof Collection<?> all)) return;
+        for (Object element : all) {
+            if (!(element instanceof Record)) continue;
+            Object alike = null;
+            if (stored instanceof List<?> old)
+                for (Object each : old) if (readsAs(each, element.getClass(), element)) alike = each;
+            refuseStaleIn(element, alike, inside(at, element));
+        }
     }
 
     private List<?> writeElements(Collection<?> elements, Type type, List<?> old, List<?> at) {

@@ -1,23 +1,16 @@
 package io.driftwood.client.typed;
 
-/** How a record that was read stands to the value that it replaces. See {@link Placing}. */
+/**
+ * How a record that was read stands to the value that it replaces. See {@link Placing}. It never changes what is stored, and only decides
+ * whether the write is refused. So a wrong guess gives no record another's data.
+ */
 enum Arrival {
-    /** It is another thing, and has just what it was read with. */
+    /** It is another thing, and replaces that whole. */
     MOVED,
 
-    /** It goes where it was read. What is stored there is the later news of whatever it has no place for. */
+    /** It goes where it was read. It is refused if the newer data there is no longer what it was read with. */
     PUT_BACK,
 
-    /**
-     * The same, but it was read by a handle that may have left the entry before that. So it is refused if what is there, which may be
-     * another thing, has other newer data.
-     */
-    PUT_BACK_IF_SAME,
-
-    /** It may be either. It counts as moved, unless it looks just like that value and has other newer data. Then it is refused. */
-    UNSURE;
-
-    boolean isPutBack() {
-        return this == PUT_BACK || this == PUT_BACK_IF_SAME;
-    }
+    /** It may be either. It counts as put back if it looks just like that value. */
+    UNSURE
 }

@@ -81,8 +81,7 @@ record Components(String name, Supplier<KnownRecord> known) implements Structure
         if (stored instanceof OtherRecord other)
             throw Structure.wouldLose("it holds a " + other.get(0) + ", which this program has no place for");
         if (written instanceof Flattened record && record.wasRead()) {
-            if (record.arrival().isPutBack()) return putBack((List<?>) stored, record);
-            if (record.arrival() == Arrival.UNSURE && differsOnlyUnseen((List<?>) stored, record))
+            if (isStale((List<?>) stored, record))
                 throw Structure.mayBeStale(known.get().label());
             if (Structure.hasInherited(over((List<?>) stored, record, false), record))
                 throw Structure.wasReadWithLess(known.get().label());
@@ -93,22 +92,17 @@ record Components(String name, Supplier<KnownRecord> known) implements Structure
         return over((List<?>) stored, (List<?>) written, keepsRetired);
     }
 
-    private List<?> putBack(List<?> stored, Flattened written) {
-        KnownRecord record = known.get();
-        List<@Nullable Object> merged = new ArrayList<>(over(stored, written.own(), true));
-        for (KnownRecord.Member member : record.members())
-            if (!member.structure().hasMore(member.plainIn(stored), Nulls.COUNT))
-                merged.set(member.position(), written.get(member.position()));
-        merged.addAll(written.subList(Math.min(merged.size(), written.size()), written.size()));
-        if (written.arrival() == Arrival.PUT_BACK_IF_SAME && !looksSame(merged, written, Sight.WHOLE))
-            throw Structure.mayBeStale(record.label());
-        return merged;
-    }
-
-    private boolean differsOnlyUnseen(List<?> stored, List<?> written) {
-        return (stored.size() > known.get().size() || hasMore(stored, Nulls.IGNORE))
-                && looksSame(stored, written, Sight.KNOWN)
-                && !looksSame(stored, written, Sight.WHOLE);
+    /** A record within one that is put back answers for itself, when it is merged. */
+    private boolean isStale(List<?> stored, Flattened written) {
+        if (written.arrival() == Arrival.MOVED) return false;
+        if (written.arrival() == Arrival.UNSURE)
+            return (stored.size() > known.get().size() || hasMore(stored, Nulls.IGNORE))
+                    && looksSame(stored, written, Sight.KNOWN)
+                    && !looksSame(stored, written, Sight.WHOLE);
+        List<?> added = known.get().unknownIn(stored);
+        List<?> carried = known.get().unknownIn(written);
+        int both = Math.min(added.size(), carried.size());
+        return !Structure.lookOfAny(added.subList(0, both)).equals(Structure.lookOfAny(carried.subList(0, both)));
     }
 
     List<?> over(List<?> stored, List<?> written, boolean keepsRetired) {

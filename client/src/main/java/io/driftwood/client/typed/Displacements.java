@@ -76,11 +76,8 @@ final class Displacements {
         Map<InnerPath, Latest> added = committed.all();
         synchronized (this) {
             added.forEach(this::add);
-            if (byPath.size() <= MAX_PATHS) return;
-            // A record that is kept for good must not make this grow for good.
-            long time = byPath.values().stream().mapToLong(Latest::time).max().orElseThrow();
-            byPath = Map.of();
-            add(InnerPath.TOP, new Latest(time, Latest.BY_OTHER, false));
+            // A record that is kept for good must not make this grow for good. To forget can only refuse an undo.
+            if (byPath.size() > MAX_PATHS) byPath = Map.of();
         }
     }
 

@@ -194,14 +194,10 @@ record Entries(Structure keys, @Nullable Structure values, boolean isList) imple
         IntFunction<@Nullable Object> nextKeys = keysOf(next, Sight.KNOWN);
         IntPredicate wasRead = entry -> Flattened.holdsRead(next.get(entry).get(0));
         Matching matching = new Matching(old.size(), next.size());
-        IntFunction<@Nullable Object> oldWhole = keysOf(old, Sight.WHOLE);
-        IntFunction<@Nullable Object> nextWhole = keysOf(next, Sight.WHOLE);
-        IntPredicate isPutBack = entry -> Flattened.holdsPutBack(next.get(entry).get(0));
-        // One that was read is the very entry that it equals. Failing that, one that is put back has the first claim on
-        // a lookalike, and any other the last.
-        BitSet certain = matching.pair(oldWhole, nextWhole, isPutBack);
-        matching.pair(oldKeys, nextKeys, isPutBack).stream().forEach(was -> refuseToGuess(old, oldKeys, was));
-        certain.or(matching.pair(oldWhole, nextWhole, wasRead));
+        // One that was read is the very entry that it equals. Failing that it comes last, as it has least need of
+        // one.
+        BitSet certain = matching.pair(keysOf(old, Sight.WHOLE), keysOf(next, Sight.WHOLE), wasRead);
+        refuseStale(old, next, oldKeys, matching);
         matching.pair(oldKeys, nextKeys, wasRead.negate());
         matching.pair(oldKeys, nextKeys, entry -> true);
         matching.pairBySearch(
@@ -238,25 +234,17 @@ record Entries(Structure keys, @Nullable Structure values, boolean isList) imple
         return merged;
     }
 
-    /** One that is put back, and equals none of its lookalikes any more, may be any of them. */
-    private void refuseToGuess(List<List<?>> old, IntFunction<@Nullable Object> looks, int guess) {
-        List<List<?>> alike = IntStream.range(0, old.size())
-                .filter(entry -> Objects.equals(looks.apply(entry), looks.apply(guess)))
-                .<List<?>>mapToObj(old::get)
-                .toList();
-        if (!areSame(alike)) throw differUnseen();
-    }
-
-    private boolean areSame(List<List<?>> entries) {
-        return entries.stream()
-                        .map(entry -> lookOfEntry(entry, Sight.WHOLE))
-                        .distinct()
-                        .count()
-                == 1;
-    }
-
-    private static WrongTypeException differUnseen() {
-        return Structure.wouldLose("some of its elements differ only in what this program does not know of");
+    /** One that is put back, and equals no stored entry, may be an earlier state of any lookalike that is left. Merging it says if that matters. */
+    private void refuseStale(
+            List<List<?>> old, List<List<?>> next, IntFunction<@Nullable Object> oldKeys, Matching matching) {
+        for (int entry = 0; entry < next.size(); entry++) {
+            Object key = next.get(entry).get(0);
+            if (matching.sourceOf(entry) != Matching.NEW || !Flattened.holdsPutBack(key)) continue;
+            Object look = keys.lookOrNull(key, Sight.KNOWN);
+            for (int was = 0; was < old.size(); was++)
+                if (!matching.isTaken(was) && Objects.equals(look, oldKeys.apply(was)))
+                    keys.merge(old.get(was).get(0), key);
+        }
     }
 
     /** If a number has left one key, and another is given what the writer read of it, that may be the same number or a new one. */
@@ -282,9 +270,14 @@ record Entries(Structure keys, @Nullable Structure values, boolean isList) imple
     private boolean mayGo(List<List<?>> same, int count, boolean hasNew) {
         if (hasNew && same.stream().anyMatch(this::hasMoreThanDigits))
             throw Structure.wouldLose("an element that was changed or replaced has more than this program knows of");
-        if (count == same.size() || areSame(same)) return true;
+        if (count == same.size()) return true;
+        if (same.stream()
+                        .map(entry -> lookOfEntry(entry, Sight.WHOLE))
+                        .distinct()
+                        .count()
+                == 1) return true;
         if (!isList && values == null && same.stream().noneMatch(entry -> hasMore(entry, Nulls.IGNORE))) return false;
-        throw differUnseen();
+        throw Structure.wouldLose("some of its elements differ only in what this program does not know of");
     }
 
     /** A number that is replaced as a whole loses nothing, since the writer has given another. */

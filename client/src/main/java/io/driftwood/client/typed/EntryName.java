@@ -12,15 +12,11 @@ public final class EntryName {
     private final int field;
     private final byte[] key;
 
-    /** Whether it is only where a handle was once found, and so may have had another value since. That makes it no other entry. */
-    final boolean isOfOldHandle;
-
     /** Null unless it is of a copy that is made in place of the entry's value. What that displaces counts once it is stored there. */
     final @Nullable Displacements ofCopy;
 
-    private EntryName(long holder, int field, byte[] key, boolean isOfOldHandle, @Nullable Displacements ofCopy) {
+    private EntryName(long holder, int field, byte[] key, @Nullable Displacements ofCopy) {
         this.ofCopy = ofCopy;
-        this.isOfOldHandle = isOfOldHandle;
         this.holder = holder;
         this.field = field;
         this.key = key;
@@ -28,23 +24,17 @@ public final class EntryName {
 
     /** @param key must never change */
     public static EntryName inMap(Ref root, byte[] key) {
-        return new EntryName(root.id(), 0, key, false, null);
+        return new EntryName(root.id(), 0, key, null);
     }
 
     /** Null for a page that a transaction is still making. */
     public static @Nullable EntryName inPage(Ref page, int field) {
-        return page.isPending() ? null : new EntryName(page.id(), field, NO_KEY, false, null);
-    }
-
-    EntryName ofOldHandle() {
-        return new EntryName(holder, field, key, true, null);
+        return page.isPending() ? null : new EntryName(page.id(), field, NO_KEY, null);
     }
 
     /** For an object that is to be made in place of this entry's, and then stored by its handle. */
     public EntryName forCopy() {
-        Displacements own = new Displacements();
-        if (ofCopy != null) own.addAll(ofCopy);
-        return new EntryName(holder, field, key, false, own);
+        return new EntryName(holder, field, key, new Displacements());
     }
 
     @Override

@@ -9,16 +9,13 @@ final class Flattened extends AbstractList<@Nullable Object> {
     private final ReadRecords read;
     private final Object record;
     private final List<?> components;
-    private final List<?> own;
     private final Arrival arrival;
 
-    /** @param own its components without whatever more it was read with */
-    Flattened(ReadRecords read, Object record, List<?> components, List<?> own) {
-        this(read, record, components, own, Arrival.MOVED);
+    Flattened(ReadRecords read, Object record, List<?> components) {
+        this(read, record, components, Arrival.MOVED);
     }
 
-    private Flattened(ReadRecords read, Object record, List<?> components, List<?> own, Arrival arrival) {
-        this.own = own;
+    private Flattened(ReadRecords read, Object record, List<?> components, Arrival arrival) {
         this.arrival = arrival;
         this.read = read;
         this.record = record;
@@ -39,25 +36,21 @@ final class Flattened extends AbstractList<@Nullable Object> {
         return read.sourceOf(record);
     }
 
-    List<?> own() {
-        return own;
-    }
-
     Arrival arrival() {
         return arrival;
     }
 
     static boolean holdsPutBack(@Nullable Object plain) {
-        if (plain instanceof Flattened nested && nested.arrival.isPutBack()) return true;
+        if (plain instanceof Flattened nested && nested.arrival == Arrival.PUT_BACK) return true;
         return plain instanceof List<?> list && list.stream().anyMatch(Flattened::holdsPutBack);
     }
 
     Flattened with(List<?> others) {
-        return new Flattened(read, record, others, own, arrival);
+        return new Flattened(read, record, others, arrival);
     }
 
     Flattened arriving(Arrival how, List<?> placed) {
-        return new Flattened(read, record, components, placed, how);
+        return new Flattened(read, record, placed, how);
     }
 
     @Override

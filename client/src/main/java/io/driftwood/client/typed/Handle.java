@@ -37,11 +37,6 @@ public sealed class Handle<T> {
         return this instanceof InEntry<T> found ? found.entry : null;
     }
 
-    /** For a reading of its object, which may have left the entry by then. */
-    final @Nullable EntryName formerEntry() {
-        return this instanceof InEntry<T> found ? found.entry.ofOldHandle() : null;
-    }
-
     public static <T> Handle<T> of(Class<T> type, Ref ref) {
         return new Handle<>(type, ref);
     }

@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -31,9 +30,9 @@ record InnerPath(
         return new InnerPath(this, Step.COMPONENT, position);
     }
 
-    /** Of a list or a set, or a map's key. A hash will do, since such a one is only ever merged with another that looks the same. */
+    /** Of a list or a set, or a map's key. Lookalikes have the same path. */
     InnerPath element(@Nullable Object look) {
-        return new InnerPath(this, Step.ELEMENT, Objects.hashCode(withoutHandles(look)));
+        return new InnerPath(this, Step.ELEMENT, withoutHandles(look));
     }
 
     InnerPath valueOf(@Nullable Object keysLook) {

@@ -40,10 +40,6 @@ record ObjectPlace(long heap, int client, long id, @Nullable EntryName entry) {
         return heap == other.heap && id != NO_ID && (entry == null || other.entry == null);
     }
 
-    boolean isOfOldHandle() {
-        return entry != null && entry.isOfOldHandle;
-    }
-
     /** See {@link EntryName#ofCopy}. */
     @Nullable
     Displacements ofCopy() {

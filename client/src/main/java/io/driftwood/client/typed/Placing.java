@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>A record is put back if it goes to the object or the entry that it was read from, at the same {@link InnerPath}.
- *   <li>That ends when this program puts something else there, since the record would take the other's data. It holds again once the
+ *   <li>That ends when this program puts something else there, which the record may then replace. It holds again once the
  *       record has returned. Only what has been committed counts, and what the writer's own attempt has done.
  *   <li>It is moved if it goes to another path, or from one entry to another, or came in a message.
  *   <li>Otherwise it went by a bare handle, whose object may have been replaced by the one that it now goes to.
@@ -98,8 +98,7 @@ final class Placing {
             boolean hasReturned = latest.isReturn() && latest.byReading() == reading.time();
             if (hasReturned || latest.time() < reading.time()) {
                 putBack.add(path);
-                boolean isSure = hasReturned || !reading.place.isOfOldHandle() || reading.place.isSameObject(target);
-                return isSure ? Arrival.PUT_BACK : Arrival.PUT_BACK_IF_SAME;
+                return Arrival.PUT_BACK;
             }
             if (latest.byReading() == Latest.BY_OTHER) arrival = Arrival.UNSURE;
         } else if (source.path().equals(path) && reading.place.mayHaveBecome(target)) {
@@ -148,7 +147,7 @@ final class Placing {
         ObjectReading.At source = record.source();
         if (source == null) return record.with(inside.apply(record));
         Arrival arrival = arrivalOf(source, path);
-        return record.arriving(arrival, arrival.isPutBack() ? inside.apply(record.own()) : record.own());
+        return record.arriving(arrival, arrival == Arrival.PUT_BACK ? inside.apply(record) : record);
     }
 
     /** The write has not been refused. */

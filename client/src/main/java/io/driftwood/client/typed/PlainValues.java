@@ -17,7 +17,6 @@ import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.UUID;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -182,8 +181,6 @@ final class PlainValues {
         List<@Nullable Object> copy = new ArrayList<>(list.size());
         for (Object element : list) copy.add(copyOf(element));
         if (list instanceof OtherRecord) return new OtherRecord(copy);
-        if (!(list instanceof Flattened record)) return copy;
-        if (!record.arrival().isPutBack()) return record.with(copy);
-        return record.with(copy).arriving(record.arrival(), (List<?>) Objects.requireNonNull(copyOf(record.own())));
+        return list instanceof Flattened record ? record.with(copy) : copy;
     }
 }

@@ -211,10 +211,14 @@ final class RecordLayout {
         return true;
     }
 
-    /** Whether the object's added fields are not those that a record was read with. One that has none has nothing to lose. */
+    boolean isExceededBy(View object) {
+        return known.isExceededBy(object);
+    }
+
+    /** Whether the object's added fields are not those that a record was read with. An object may have lost them by being cleared. */
     boolean hasOtherAddedFields(Object read, View old) {
         Origin origin = shape.origins.of(read);
-        return known.isExceededBy(old) && !AddedFields.of(old, known).isSameAs(origin == null ? null : origin.added());
+        return !AddedFields.of(old, known).isSameAs(origin == null ? null : origin.added());
     }
 
     /** Whether it has only the handles of a value, whose bytes tell if there is one. */
@@ -241,8 +245,7 @@ final class RecordLayout {
         return copy;
     }
 
-    @Nullable
-    Origin originOf(Object value, Driftwood heap) {
+    private @Nullable Origin originOf(Object value, Driftwood heap) {
         Origin origin = shape.origins.of(value);
         if (origin != null) origin.checkFitsObject(heap, shape.declarations.size());
         return origin;

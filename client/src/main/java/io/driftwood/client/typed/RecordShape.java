@@ -211,11 +211,10 @@ final class RecordShape {
                 throw member.cannotStore(e);
             }
         }
-        List<?> own = Arrays.asList(plain);
         Origin origin = origins.of(record);
-        if (origin == null) return new Flattened(read, record, own, own);
+        if (origin == null) return new Flattened(read, record, Arrays.asList(plain));
         origin.checkFitsNested();
-        return new Flattened(read, record, Components.of(known).over(origin.components(), own, true), own);
+        return new Flattened(read, record, Components.of(known).over(origin.components(), Arrays.asList(plain), true));
     }
 
     /** An older program wrote fewer components, and a later one may have written more. */

@@ -9,7 +9,9 @@ import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Transaction;
 import io.driftwood.client.View;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -19,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * One attempt's writes over what a newer program may have stored. They keep whatever this program's records have no place for.
  *
  * <ol>
- *   <li>An object that takes another's place gets the other's fields beyond those that its record has, unless that record was read
- *       {@link Placing elsewhere}. Then it must have its own.
+ *   <li>An object that takes another's place gets the other's fields beyond those that its record has, unless that record was read.
+ *       Then it must have its own, and the same ones if it is {@link Placing put back}.
  *   <li>A field that can hold more than this program sees is merged with what it held, by the rules of its {@link Structure}.
  *   <li>That needs the old value, whose reading the commit validates. To set a field never blocks. So if the attempt has yet to read the
  *       object, the write keeps its place, and gets its merged value when that has come. Reads of the object wait for it.
@@ -141,19 +143,22 @@ final class Rewrites implements Deferred {
         ObjectReading.At source = layout.shape.read.sourceOf(value);
         Arrival arrival = placing.arrivalOf(source, InnerPath.TOP);
         CompletableFuture<@Nullable Draft> draft = completedFuture(null);
-        if (isSameType && arrival.isPutBack()) {
-            // Whether it can be stored should not depend on what others have written.
-            var unused = layout.originOf(value, heap);
-            draft = inheriting(old, layout, value, placing);
-        } else if (hasMore && !layout.shape.read.has(value)) {
+        if (hasMore && !layout.shape.read.has(value)) {
             draft = inheriting(old, layout, value, placing);
         } else {
-            if (hasMore) draft = checkCovers(old, layout, value);
-            // It inherits nothing, but may hold records that are being moved.
-            if (source == null) for (Slot slot : layout.mergedSlots) placing.place(slot, layout.plainOf(slot, value));
+            boolean isPutBack = isSameType && arrival == Arrival.PUT_BACK;
+            if (isPutBack && layout.hasOtherAddedFields(value, old))
+                throw Structure.mayBeStale(layout.type.getSimpleName());
+            List<@Nullable Object> written = new ArrayList<>();
+            for (Slot slot : layout.mergedSlots) {
+                Object plain = layout.plainOf(slot, value);
+                // What is within a record that is moved goes with it.
+                written.add(isPutBack || source == null ? placing.place(slot, plain) : plain);
+            }
+            if (hasMore) draft = checkCovers(old, layout, value, written);
         }
         CompletableFuture<?> checked =
-                isSameType ? checkDoubt(old, entry, layout, value, arrival) : completedFuture(null);
+                isSameType && arrival == Arrival.UNSURE ? checkDoubt(old, entry, layout, value) : completedFuture(null);
         return draft.<@Nullable Object, @Nullable Draft>thenCombine(checked, (made, none) -> {
             placing.accept();
             return made;
@@ -163,30 +168,25 @@ final class Rewrites implements Deferred {
     private CompletableFuture<@Nullable Draft> inheriting(
             View old, RecordLayout layout, Object value, Placing placing) {
         Draft draft = layout.draftOver(old, value);
-        boolean hasOrigin = layout.shape.origins.of(value) != null;
         CompletableFuture<@Nullable Draft> merged = completedFuture(draft);
         for (Slot slot : layout.mergedSlots) {
             // This runs the application's code, so it does not wait to be run on the loop.
-            Object written = placing.place(slot, slot.flatten(slot.member().valueIn(value)));
-            Object asRead = hasOrigin ? layout.plainOf(slot, value) : null;
+            Object written = placing.place(slot, layout.plainOf(slot, value));
             merged = merged.<@Nullable Object, @Nullable Draft>thenCombine(storedIn(old, slot), (same, stored) -> {
-                Slot.Sink sink = new RecordLayout.DraftSink(draft);
-                if (stored != null) slot.storePlain(slot.merge(stored, written), sink);
-                else if (hasOrigin) slot.storePlain(asRead, sink);
+                if (stored != null) slot.storePlain(slot.merge(stored, written), new RecordLayout.DraftSink(draft));
                 return draft;
             });
         }
         return merged;
     }
 
-    /** Refuses an {@link Arrival} that is in doubt, if the doubt matters. */
-    private CompletableFuture<?> checkDoubt(
-            View old, @Nullable EntryName entry, RecordLayout layout, Object read, Arrival arrival) {
-        if (arrival == Arrival.MOVED || arrival == Arrival.PUT_BACK) return completedFuture(null);
+    /** See {@link Arrival#UNSURE}. */
+    private CompletableFuture<?> checkDoubt(View old, @Nullable EntryName entry, RecordLayout layout, Object read) {
         boolean areFieldsAlike = layout.slots.stream()
                 .allMatch(slot ->
                         slot.isMerged() || slot.mayBeIn(old, slot.member().valueIn(read)));
-        var likeness = completedFuture(new Likeness(areFieldsAlike, layout.hasOtherAddedFields(read, old)));
+        var likeness = completedFuture(
+                new Likeness(areFieldsAlike, layout.isExceededBy(old) && layout.hasOtherAddedFields(read, old)));
         for (Slot slot : layout.mergedSlots) {
             Object written = layout.plainOf(slot, read);
             likeness = likeness.<@Nullable Object, Likeness>thenCombine(
@@ -194,7 +194,7 @@ final class Rewrites implements Deferred {
         }
         return likeness.thenAccept(found -> {
             // Outside a collection only createInPlaceOf comes here, and whoever moves a record has no need of that.
-            boolean isInDoubt = arrival != Arrival.UNSURE || found.looksSame || entry == null;
+            boolean isInDoubt = found.looksSame || entry == null;
             if (found.hasOtherData && isInDoubt) throw Structure.mayBeStale(layout.type.getSimpleName());
         });
     }
@@ -209,11 +209,13 @@ final class Rewrites implements Deferred {
         }
     }
 
-    private CompletableFuture<@Nullable Draft> checkCovers(View old, RecordLayout layout, Object read) {
+    private CompletableFuture<@Nullable Draft> checkCovers(
+            View old, RecordLayout layout, Object read, List<@Nullable Object> merged) {
         if (!layout.coversAddedFields(read, old)) throw Structure.wasReadWithLess(layout.type.getSimpleName());
         CompletableFuture<@Nullable Draft> checked = completedFuture(null);
-        for (Slot slot : layout.mergedSlots) {
-            Object written = layout.plainOf(slot, read);
+        for (int at = 0; at < merged.size(); at++) {
+            Slot slot = layout.mergedSlots.get(at);
+            Object written = merged.get(at);
             checked = checked.<@Nullable Object, @Nullable Draft>thenCombine(storedIn(old, slot), (none, stored) -> {
                 if (Structure.hasInherited(slot.merge(stored, written), written))
                     throw Structure.wasReadWithLess(layout.type.getSimpleName());

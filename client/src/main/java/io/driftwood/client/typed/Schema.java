@@ -213,16 +213,12 @@ public final class Schema {
     }
 
     <T> Snapshot<T> snapshot(Handle<T> object, View view, Lists missed) {
-        return snapshot(object, view, missed, object.formerEntry());
+        return new Snapshot<>(missed == Lists.NONE ? plainDecoder : decoderWith(missed), object, view, object.entry());
     }
 
     /** For an object that the read itself has found, in this entry if any. */
     <T> Snapshot<T> found(Class<T> type, View view, Lists missed, @Nullable EntryName entry) {
-        return snapshot(Handle.inEntry(type, view.ref(), entry), view, missed, entry);
-    }
-
-    private <T> Snapshot<T> snapshot(Handle<T> object, View view, Lists missed, @Nullable EntryName entry) {
-        return new Snapshot<>(missed == Lists.NONE ? plainDecoder : decoderWith(missed), object, view, entry);
+        return snapshot(Handle.inEntry(type, view.ref(), entry), view, missed);
     }
 
     private Snapshot.Decoder decoderWith(Lists missed) {

@@ -21,9 +21,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>A map's value is merged with the one that had its key. An element of a list or a set has no name, so it is recognised only if
  *       the writer has left it as it read it.
  *   <li>A record that the writer has left as it read it keeps the components that the writer has {@link Retired}.
- *   <li>A record that is {@link Arrival#PUT_BACK put back} where it was read is merged as if it had been constructed. What it was read
- *       with is used only where nothing more is stored.
- *   <li>Any other record that was read has just what it was read with, from its {@link Origin} if it has one. If it lacks something that it would
+ *   <li>A record that is {@link Arrival#PUT_BACK put back} where it was read is refused if the newer data there has changed.
+ *   <li>A record that was read has just what it was read with, from its {@link Origin} if it has one. If it lacks something that it would
  *       inherit, the write is refused: it may be another thing that is being moved here, or news of the same one.
  *   <li>What is removed, or set to null, goes whole, since that is what the writer asked for.
  *   <li>Where it cannot be told whether something was removed or rewritten, and more was stored in it, the write is refused.
@@ -125,7 +124,7 @@ interface Structure {
 
     static WrongTypeException mayBeStale(String record) {
         return new WrongTypeException("this " + record + " was read with other newer data than the value it replaces"
-                + " has, and may or may not be an earlier state of that. To keep what is stored, store a new record. If it is meant"
+                + " has, and may be an earlier state of that. To keep what is stored, read it again, or store a new record. If it is meant"
                 + " to go, remove the value first");
     }
 

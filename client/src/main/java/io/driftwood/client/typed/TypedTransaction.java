@@ -56,8 +56,7 @@ public final class TypedTransaction implements Context {
                     return view;
                 });
         BiFunction<View, Lists, V> read = (view, lists) -> (V) slot.read(
-                view,
-                slot.isMerged() ? lists.forReading(ObjectPlace.of(schema.heap(), view, object.formerEntry())) : lists);
+                view, slot.isMerged() ? lists.forReading(ObjectPlace.of(schema.heap(), view, object.entry())) : lists);
         if (!slot.kind().takesList()) return found.thenApply(view -> read.apply(view, Lists.NONE));
         return found.thenCompose(view -> Lists.missingFrom(view, holder -> new int[] {slot.refField()}, tx::readAsync)
                 .thenApply(lists -> read.apply(view, lists)));
@@ -188,7 +187,7 @@ public final class TypedTransaction implements Context {
      * @throws io.driftwood.client.WrongTypeException if that cannot be kept
      */
     public <T extends Record> Handle<T> createInPlaceOf(Handle<?> old, T value) {
-        EntryName found = old.ref().isPending() ? old.entry() : old.formerEntry();
+        EntryName found = old.entry();
         EntryName entry = found == null ? null : found.forCopy();
         Draft draft = encodeInPlaceOf(tx.await(tx.recall(old.ref())), entry, value);
         return Handle.inEntry(typeOf(value), tx.create(draft), entry);
