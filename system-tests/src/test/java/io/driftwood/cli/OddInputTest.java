@@ -31,6 +31,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -181,5 +182,15 @@ class OddInputTest {
         public void close() throws IOException {
             requests.close();
         }
+    }
+
+    /** How many levels a stack holds depends on what the JVM has compiled, so this one is small. */
+    @Test
+    void aValueThatIsFarTooDeepIsRefusedBeforeItFillsTheStack() throws Exception {
+        String cargo = "{\"@type\":\"Boxes\",\"inner\":".repeat(900) + "null" + "}".repeat(900);
+        byte[] text = ("{\"key\":\"deep\",\"value\":{\"cargo\":" + cargo + "}}\n").getBytes(ISO_8859_1);
+        var refusal = new FutureTask<>(() -> String.valueOf(refusalOf(lines, text)));
+        Thread.ofPlatform().stackSize(512 << 10).start(refusal);
+        assertTrue(refusal.get().contains("levels of records"), refusal.get());
     }
 }

@@ -9,6 +9,7 @@ import io.driftwood.client.typed.HeapTypes.Declared;
 import io.driftwood.client.typed.Naming;
 import io.driftwood.client.typed.PlainField;
 import io.driftwood.client.typed.PlainRecord;
+import io.driftwood.wire.Limit;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -137,11 +138,16 @@ public record ValueReader(KnownTypes known, boolean isWidened, boolean marksByte
 
     /** One walk through a tree, by one reading of the declarations. */
     private final class Pass {
+        /** Of records. It only spares the stack: the exact limit is checked when the value is encoded. */
+        private static final int MAX_DEPTH = 2 * Limit.VALUE_DEPTH.max();
+
         private final HeapTypes types;
         private boolean mayHaveRounded;
 
         /** Within a carried component. Its numbers were stored, so the type is as wide as they are. */
         private boolean isCarried;
+
+        private int depth;
 
         Pass(HeapTypes types) {
             this.types = types;
@@ -150,6 +156,7 @@ public record ValueReader(KnownTypes known, boolean isWidened, boolean marksByte
         PlainRecord record(String place, @Nullable Object json) {
             if (!(json instanceof Map<?, ?> members)) throw Mistake.expected("an object", json);
             Declared record = members.containsKey(Json.TYPE) ? named(place, members.get(Json.TYPE)) : only(place);
+            if (++depth > MAX_DEPTH) throw new Mistake(Limit.VALUE_DEPTH.reached(), false);
             Set<String> carried = carriedIn(members);
             List<@Nullable Object> values = valuesIn(record, members, carried);
             var naming = new Naming(
@@ -160,6 +167,7 @@ public record ValueReader(KnownTypes known, boolean isWidened, boolean marksByte
                     members.get(READ_AS) instanceof Map<?, ?> asRead
                             ? valuesIn(record, asRead, asRead.keySet())
                             : null);
+            depth--;
             return new PlainRecord(types, record, naming, values);
         }
 
