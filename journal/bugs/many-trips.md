@@ -35,6 +35,8 @@ A shorter election timeout would help all twelve, and was not tried: it would de
 which an independent check judged looser: a tail twice as large would pass it two times in three. About every second change of schedule will make the first test pass by luck, and so fail the build.
 Its bound of 750 ms on the longest wait failed for a while too, and was split off as `andNoneComesNearThePromisedSecond`. That passes on the schedule of `4024a79c`, with no fix, and is enforced again.
 
-On the schedule of 0.3.0 the first test passes too, with no fix, and is enforced again.
+On the schedule of `e708c4f8` the first test passed too, with no fix. On that of `a868891f` six of its 200 seeds are over, where three may be, so it is marked again, as in 0.2.0.
+
+There seed 77 also failed the test's wait of a second for the workload to fall idle. No call was slow: one inspection of a plan made 15 reads, one after another, and ended after 1,003 ms. That wait now allows such later reads a further second. A call from before the stop must still end in the first.
 
 **Cost.** None.

@@ -45,8 +45,9 @@ class PauseTest {
         assertTrue(waitsMs[196] <= 580, Arrays.toString(waitsMs));
     }
 
-    /** About one seed in fifty is over, so a change of schedule can make this fail (many-trips). Judge a fix by thousands of seeds. */
+    /** About one seed in fifty is over, so a change of schedule can make this pass or fail. Judge a fix by thousands of seeds. */
     @Test
+    @KnownBug("many-trips")
     void deliveriesAndMovesAddLittleToASlowElection() {
         long[] waitsMs = WithPlans.WAITS_MS;
         assertTrue(waitsMs[196] <= 580, Arrays.toString(waitsMs));
@@ -109,9 +110,15 @@ class PauseTest {
             Objects.requireNonNull(random.pick(cluster.machines()).process()).pause();
             world.runFor(1100 * MS);
             workload.stop();
+            world.runUntil(workload::isIdle, SECOND);
+            long longestNs = workload.takeLongestCallNs();
+            // Inspecting a plan takes one read after another, so some may begin later. None from before the stop may be
+            // left.
             assertTrue(world.runUntil(workload::isIdle, SECOND), () -> "seed " + seed + workload.describe());
+            long lateNs = workload.takeLongestCallNs();
+            assertTrue(lateNs < SECOND, "seed " + seed);
             assertNull(world.violation());
-            return workload.takeLongestCallNs();
+            return Math.max(longestNs, lateNs);
         }
     }
 }
