@@ -184,7 +184,14 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | [The baseline](baseline.md) | Measure all tuning against the first commit that did the whole job | A p99 of 36 to 58 ms at 10,000 replans a second |
 | [Where the time goes](where-the-time-goes.md) | Overlap cache misses, and then shorten the turn | At 80,000 a second, p99 went from about 300 ms to under 30 |
 | [Where the time goes on eight cores](time-on-eight-cores.md) | Take the mark's bursts off the loop first | Nearly all of the slowest 1% meet a long turn during a mark |
-| [Where the time goes at full size](time-at-full-size.md) | Work on the tail: blanks, shedding and handing back | 99.4% of Larchmont's rate is done, and a few slow machines hold the rest |
+| [Where the time goes at full size](time-at-full-size.md) | Work on the tail | Larchmont's whole rate is done at about the floor's p99, and two calls in a million fail |
+| [Slow shards](slow-shards.md) | A slow shard delays only the replans that need it: larger pools of blanks, and a shedder that bears a slow spell | In five simulated runs, 520 failed calls became none |
+| [Scarce packets](scarce-packets.md) | Save packets on a congested network too, share a host's budget, and rest the links to a swamped node | 1,930 packets a node against 3,480, simulated. Less of it showed on machines |
+| [The mark's tail](the-marks-tail.md) | Probe a silent shard, pack marks, and give a late leader larger loans | In a model, the mark fell from 18 to 23 s to 10 to 14 |
+| [A planner among 400 shards](planner-among-shards.md) | Root updates in rounds, leaner sessions, and a second loop only after a crowded second | The rest is the cost of a low rate, and not of the shards |
+| [The audit in pieces](audit-in-pieces.md) | Free planners take the next piece, and slow pieces are repeated | At full size it takes 85 s, and did not end in 19 minutes before |
+| [Checkpoints off the loop](checkpoints-off-the-loop.md) | A leader's loop only copies its checkpoint, and the second thread packs it | Near the peak, a replan's mean time fell by 2% |
+| [Replicating first](replicating-first.md) | A busy leader sends new entries before it applies, and clients linger less | Near the peak, a replan's mean time fell by 4% and by 6% |
 | [The JVM and the transport](jvm-and-transport.md) | Netty driven by our own loop, and ZGC | ZGC's pauses have at most 0.3 ms of work |
 | [Warming up](warming-up.md) | A node's JIT inlines less than usual | That halves its work, and costs 5% of the rate in an overload |
 | [Reaping within a turn](reaping.md) | A long turn takes the log's finished writes as it goes | 9% off the median near the limit, and nothing at lower rates |

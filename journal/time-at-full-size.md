@@ -1,11 +1,96 @@
 # Where the time goes at full size
 
-**The whole rate is still missed, by 0.6%,** in [the last run](#the-last-run) as in the one that most of this page describes. There, with 2 billion objects on 400 nodes, 827,800 of 833,000 replans a second were done for nine cycles. The audit was right after a pause, the coordinator's death, a backup and a zone's restart.
-The median is 1.3 times the network's floor, and the p99 is 2.4 to 3.2 times. The tail comes from the few machines whose hosts take over half of their time.
+**The whole rate is now done, and 143 of 84 million replans failed** in ten cycles with 2 billion objects on 400 nodes. The p99 was about the network's floor, and a cycle took 9 s. The audit was right after a pause, the coordinator's death and a zone's restart.
+**"No failed call" is still missed,** and so are the aims for processor time. Most of what fails now is at a shard whose leader's machine has just lost two thirds of its time.
 
-**Decision.** Work on that tail, since the typical machine mostly waits. Pools of blanks grow as they are used, work may queue at a few slow shards, and a large shard is not handed back during its mark.
+**Decision.** Work on the tail, since the typical machine mostly waits. [Slow shards](slow-shards.md), [packets](scarce-packets.md), [the mark](the-marks-tail.md), [planners](planner-among-shards.md) and [the audit](audit-in-pieces.md) each have their changes' own gains.
+The next step is to [take the lead from a starved node sooner](bugs/starved-leader-refuses-calls.md).
 
-## The table
+## The table at `1e33c68d`
+
+This is one run, of 250 core-hours. [clusters.md](../results/clusters.md#the-latest-run-at-full-size) has the commands. The figures are of its 101 s at the full rate, with cycles back to back.
+
+**These machines were better than the run before's,** whose floor had a p99 of 490 ms, so not all of the difference is ours. Their hosts took 9% of the mean machine's time. Each planner was also held to one loop, where it could have two before.
+
+| | at `e7596f0b` | now | the aim | the limit |
+|---|--:|--:|--:|--:|
+| replans that failed | 0.6% | **0.0002%** | under 0.05% | |
+| those of planners that were not starved | not counted | **all 143** | none | |
+| a typical replan, ms | 126 | 80 | | 69 and 77 |
+| the 99th percentile, with failures as the slowest | 1,496 | 293 | | 249 and 331 |
+| that, over the floor's | about 3 | 0.9 to 1.2 | 1.5 | |
+| a cycle, s | 17 to 40 | 8.2 to 11.3, and 8.9 in the median | 10 | about 3 |
+| a node's cores at 100,000 a second | 0.35 | **0.36** | 0.15 | |
+| a planner's at 833,000 | 0.54 | **0.40** | 0.3 | |
+
+The limits are counted as [below](#the-table-of-the-third-run), on these machines. The floor's percentiles are now of all replans together, as the bench's are. The median planner's, which the earlier runs may have used, had a p99 of 208 and 262.
+
+| mean ms | waiting to begin | in the planner | queued for credit | the order's read | other reads | waiting for blanks | the commit |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| every replan | 1 | 1 | 2 | 27 | 21 | 0.05 | 35 |
+| the slowest 1% of those done | 10 | 11 | 53 | 79 | 76 | 1.4 | 117 |
+
+On the median leader a read takes 0.6 ms and a commit 6. The rest is the way there and back. A frame that somebody waits for spends 5.6 ms in line at each node that sends it.
+
+| seconds until | half had finished | 90% | the last | the stage, at worst |
+|---|--:|--:|--:|--:|
+| barriers are on (shards) | 0.10 | 0.14 | 0.23 | 0.3 |
+| roots are reported (programs) | 0.26 | 0.30 | 0.43 | 0.6 |
+| tracing has begun (shards) | 0.11 | 0.15 | 0.24 | 0.3 |
+| the mark is over (shards) | 5.5 | 6.2 | 6.5, and 6.9 with its test | 9.8 |
+| the sweep is over (shards) | 0.35 | 0.42 | 0.85 | 1.8 |
+| loading (by orders) | 47 | 78 | 89 | |
+| the audit (by orders) | 47 | 76 | 85 | |
+
+The first five are medians of ten cycles.
+
+| share of its 4 cores | a machine of two nodes | of two planners | share of the time | a node's loop | a planner's |
+|---|--:|--:|---|--:|--:|
+| computing, in our processes | 19% | 17% | running | 41% | 39% |
+| their system calls | 9% | 4% | ready, and waiting for a core | 22% | 9% |
+| the tunnel, and the rest of the kernel | 29% | 20% | asleep | 37% | 52% |
+| taken by the host | 9% | 8% | with a sync under way, for which no thread waits | 40% | |
+| idle | 34% | 51% | | | |
+
+A node sent 4,280 packets and 15 MB a second, and the busiest relay passed on three times the mean's frames.
+
+**Why the last were last.** The mark has little tail left. In two cycles the last shards had changed their leader, and in one a tenth of the shards were still at work after 9 s, for a reason that I did not find.
+No node had over 3% of the slowest replans. Fourteen planners were starved, for 158 s in all, and none of them failed a call.
+
+| when | calls that failed | what the logs and machines show |
+|---|--:|---|
+| 10 s at 100,000 a second | 12 | Refused at two shards. Not traced |
+| the warm-up at the full rate | 27 | Shard 285's leader lost 65% of its time, and gave up the lead in that second |
+| the ten cycles | 143 | 142 were one planner's, in one second, on a machine that was not starved. Not traced |
+| a node paused for 10 s | 0 | |
+| the coordinator killed | 0 | |
+| 11 s later, for 4 s | 1,431 | Shard 257's leader lost 76% of its time. It was marked slow 12 s after the new coordinator began |
+| a zone of 132 nodes restarted | 812 | From 12 to 20 s after the stop, while they caught up. Not traced. The run before failed over 745,000 |
+| a minute later, for 5 s | 4,893 | A restarted node, which had led again for 26 s, lost 71% of its time, and was marked slow near the end. That its shard failed these is inferred |
+
+### What stands in the way
+
+- **Failed calls.** A leader that loses two thirds of its time can't do its shard's work, and keeps the lead for ten seconds or so. That was 6,350 of the run's 7,318 failures.
+- **A node's cores.** At 100,000 a second its loop takes 0.27 of a core for 2,720 packets, and the JIT was still taking 0.04. The simulator had promised 1,930 packets. About 1,060 are replies and replication that somebody waits for, and on these machines each waking is dear.
+- **A planner's cores.** It takes 0.29 at an eighth of the rate. [A replan is dear at a low rate](planner-among-shards.md) among four nodes too, since the code runs cold.
+- **1,000 nodes were not run.** Only the simulator shows a gain there.
+
+### On 100 nodes, in turn
+
+Both builds ran on the same 66 machines, with 210 million objects and 208,300 replans a second. The new one lacked the last change to shedding. It took 57 core-hours, and each figure is of one run.
+
+| | p50 / p99, ms | failed | a node's cores, packets and MB a second | a planner's cores | cycles, s |
+|---|---|---|---|--:|---|
+| `228e13b8`, before, 50 s | 49 / 224 | 1,553, all but 6 a starved planner's | 0.59; 5,460; 16.6 | 0.44 | 2.9 to 4.5 |
+| `cb4751c2`, 75 s | 46 / 175 | 24, and no planner was starved | 0.57; 4,550; 14.3 | 0.38 | 2.7 to 4.7 |
+| the floor, twice | 37 / 149 and 37 / 145 | | | | |
+
+So at that size the gain was small. But every failure was a refusal by the shedder, and so were the 6,000 of a zone's restart, in which those done took under 3 s. That led to [its rule for a slow spell](slow-shards.md).
+A mistake in my script cut the old build's first run short, and the new one's audit, and put the zone's restart in a warm-up.
+
+## The table of the third run
+
+All from here on is of earlier builds. Then the whole rate was missed by 0.6%, and the p99 was 2.4 to 3.2 times the floor's.
 
 This is the third run, at `ac11387b`, in its 290 s at the full rate with cycles back to back. [clusters.md](../results/clusters.md#three-more-runs-at-full-size) has the command. That build had [`fallocate` for new segments](unwritten-segments.md), which has since been taken out. Each run was made once, on other machines.
 

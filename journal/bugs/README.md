@@ -772,3 +772,6 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [java-read-record-undoes-newer-write](java-read-record-undoes-newer-write.md) | a record that an older Java program has read overwrites a component that it lacks | fixed |
 | [repeated-commands-keep-founding-shut](repeated-commands-keep-founding-shut.md) | a salvaged cluster did not open while an operator's commands kept coming | fixed |
 | [plain-putall-fights-itself](plain-putall-fights-itself.md) | one `putAll` of new keys was refused as an overload | fixed |
+| [deep-json-fills-stack](deep-json-fills-stack.md) | a value of 900 levels could overflow the stack, in place of being refused | fixed |
+| [stale-record-passes-for-a-move](stale-record-passes-for-a-move.md) | a record that an older program stores somewhere else can still undo a newer write | **open** |
+| [starved-leader-refuses-calls](starved-leader-refuses-calls.md) | a leader whose machine turns too slow keeps the lead while calls fail | **open** |

@@ -17,6 +17,7 @@ import io.driftwood.client.typed.HeapName;
 import io.driftwood.client.typed.Immutable;
 import io.driftwood.client.typed.Schema;
 import io.driftwood.client.typed.TypedScope;
+import io.driftwood.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -362,5 +363,13 @@ class PutBackTest {
                 "k",
                 old.receive(channel, OldOrder.class, Duration.ofMinutes(1)).orElseThrow());
         assertEquals(EXPLOSIVE, orders.get(now, "k"));
+    }
+
+    @Test
+    @KnownBug("stale-record-passes-for-a-move")
+    void andOverASuccessorThatLooksDifferent() {
+        OldOrder read = old.get(now.allocate(Order.class, SAFE).as(OldOrder.class));
+        Handle<Order> successor = now.allocate(Order.class, new Order(4, 8, "explosive"));
+        assertRefused(() -> old.transact(tx -> tx.createInPlaceOf(successor, new OldOrder(5, read.cargo))));
     }
 }
