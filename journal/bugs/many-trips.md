@@ -37,6 +37,6 @@ Its bound of 750 ms on the longest wait failed for a while too, and was split of
 
 On the schedule of `e708c4f8` the first test passed too, with no fix. On that of `a868891f` six of its 200 seeds are over, where three may be, so it is marked again, as in 0.2.0.
 
-There seed 77 also failed the test's wait of a second for the workload to fall idle. No call was slow: one inspection of a plan made 15 reads, one after another, and ended after 1,003 ms. That wait now allows such later reads a further second. A call from before the stop must still end in the first.
+There seed 77 also failed the test's wait of a second for the workload to fall idle. No call was slow: one inspection of a plan made 14 reads, one after another, and ended after 1,003 ms. That wait now allows such later reads a further second, if none takes over 450 ms. A second reader asked for that bound. A call from before the stop must still end in the first.
 
 **Cost.** None.

@@ -116,7 +116,7 @@ class PauseTest {
             // left.
             assertTrue(world.runUntil(workload::isIdle, SECOND), () -> "seed " + seed + workload.describe());
             long lateNs = workload.takeLongestCallNs();
-            assertTrue(lateNs < SECOND, "seed " + seed);
+            assertTrue(lateNs <= 450 * MS, "seed " + seed);
             assertNull(world.violation());
             return Math.max(longestNs, lateNs);
         }
