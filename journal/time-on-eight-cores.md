@@ -144,3 +144,70 @@ The host took up to eight cores' time during the third round's plain run, kill a
 
 The ratio to Valkey is lower than the 1.8 above. Valkey's median was 155,000 on that machine and ours 280,000. The two commits did not take turns, so a loss between them is not ruled out.
 **The nodes take 6 to 13% more processor time than the release's at 250,000** (25.7, 23.6 and 25.3 µs, against 22.8, 22.2 and 22.9), and about the same at 340,000. I did not trace it. The release passed no step here: its p99 at 100,000 was 14 to 16 ms, with syncs of 6 to 8.
+
+## At `9af935d6`
+
+This has [a leader's checkpoint packed aside](checkpoints-off-the-loop.md), and [the changes to the order of a turn](replicating-first.md). It took turns with 0.2.0 and Valkey with no disk, three times (sessions 28 and 29 in [results/](../results/README.md)). Every audit passed.
+**The aim of twice Valkey in each run is missed in all three, and the best step is no better than 0.2.0's.**
+
+| | `9af935d6` | 0.2.0 | Valkey |
+|---|---|---|---|
+| best step, thousands done | 100, 280, 250 | 250, 250, 250 | 164, 147, 194 |
+| won | 79, 195, 177 | 179, 178, 177 | 122, 108, 143 |
+| **over Valkey, done; won** | **0.6, 1.9, 1.3; 0.6, 1.8, 1.2** | 1.5, 1.7, 1.3; 1.5, 1.6, 1.2 | |
+| p99 at 280,000, ms | 19.0, 8.9, 11.1 | 10.3, 51, 15.3 | |
+| at 310,000 | 91, 10.4, 14.6 | 92, 83, 16.5 | |
+| at 340,000 | 331, 13.5, 14.5 | 46,596, 9,518 and 585 calls failed | |
+| at 400,000 | calls failed, 24, 51 | calls failed twice, 347 | |
+| µs for a replan at 250,000: nodes; planners | 28.9, 25.2, 26.2; 17.6, 16.1, 16.9 | 24.3, 24.5, 25.4; 15.4, 15.8, 15.7 | |
+
+Past the knee two runs of the three are far better. **The first was worse than 0.2.0's at every step from 100,000 to 280,000, and I did not trace that.** The host took next to no time from it. Its 2 s at 160,000 passed, and 220,000 failed at 12.6 ms.
+More processor time goes on each replan below the knee, probably for the shorter linger's packets.
+
+| beside 0.2.0 | `9af935d6` | 0.2.0 | |
+|---|---|---|---|
+| indexed, 256 callers, thousands | 30.2, 28.2, 31.7 | 31.2, 32.5, 31.2 | **3% lower by the medians,** with ranges that overlap |
+| 1,024 callers | 42, 40, 53 | 41, 44, 40 | level |
+| bookings, p99 at 38,000 and at 75,000, ms | 10.7, 10.7, 10.6; 13.6, 14.1, 15.2 | 11.7, 9.6, 10.3; 14.9, 13.4, 13.5 | level |
+| YCSB A, B, C and F with 64 threads, medians | 67, 150, 167, 56 | 68, 155, 162, 55 | level. C's p99 was 1.5 to 1.9 ms, against 1.2 to 1.5 |
+| one thread's scan of a list, millions | 4.7, 3.7, 3.7 | 5.1, 5.1, 5.1 | **slower** |
+
+Neither loss was traced. YCSB with 512 threads was not run, and nor was the floor.
+
+### Where the time goes
+
+Mean milliseconds at 310,000 a second in the second and third runs, by the bench's own traces. The least is counted [as before](#at-90e1f76c).
+
+| | every replan | the slowest 1% | the least |
+|---|--:|--:|--:|
+| waiting to begin, and in the planner | 0.56, 0.68 | 1.6, 2.1 | 0.01 |
+| queued to be sent | 0.18, 0.31 | 0.7, 8.2 | 0 |
+| the order's read | 1.09, 1.31 | 2.0, 4.8 | 0.06 |
+| other reads | 0.18, 0.20 | 2.1, 1.5 | 0 |
+| the commit | 3.34, 3.90 | 4.9, 12.1 | 0.62 |
+| **in all** | **5.4, 6.4** | **11.2, 28.8** | **0.7** |
+
+The rest is from runs with probes at 300,000, on other machines, while variants were being switched. A loop never waits for the disk, and runs 94 to 96% of the time. Its second thread runs 45 to 50%, the one that sends 18, and the JIT 6. A planner runs 70%.
+
+| % of a loop's turns | all of them | those of over 2 ms |
+|---|--:|--:|
+| applying | 28 | 35 to 37 |
+| reads | 16 to 17 | 19 to 20 |
+| collection, some of it within applying | 5 | 9 to 10 |
+| checkpoints, and lending followers' entries | 3 | 6 to 7 |
+| writing to sockets | 13 | 1 |
+| reaping the disk, some of it within the rows above | 7 | 7 to 8 |
+| the rest, by subtraction: receiving, frames, Raft and the log | about 28 | about 20 |
+
+The slowest 1% met a turn of over 2 ms in 62 and 86% of cases, against 13 and 15% of all. For a leader's checkpoint those were 87 and 85 against 58 and 61, for a planner's turn of 2 ms 38 and 35 against 10, and for a sync of 3 ms 16 and 36 against 5.
+
+### What stands in the way
+
+Twice Valkey's commits takes about 320,000 to 450,000 a second here, since fewer of ours win. The nodes can do about 400,000 at any latency.
+
+1. **One loop at a time saturates, for 0.05 to 2 s.** Of the 44 worst such spells, all but one were during a mark. Turns are then 1.5 to 12 ms, and hold more of everything.
+   A turn is a fixed cost over one minus the load. At 330,000 a mark took the usual turn from 0.4 or 0.5 ms to 0.6 to 0.9 in one run. To leave the mark's slices out of long turns [took only 5%](replicating-first.md#each-change) off the tail.
+2. **The same work takes up to twice as long from one moment to another.** Applying a byte took a median of 3.6 ns on one node and 5.4 on another in the same step, and 5 to 9 in those spells. The host reported no time taken.
+   It may be shared caches or sibling threads, which can't be seen from inside. So two runs of one build differ by more than all these changes gain.
+3. **Applying and reading are half of a long turn, and flat.** No method of ours has 2% of a loop, and all copying of bytes 9%. The floor [judges a commit once](scanning-off-the-loop.md#what-stands-in-the-way), before the log, which we don't.
+4. **A batch and its end record take 1.1 ms** on that disk under this load, and 2.2 for the slowest 1%.
