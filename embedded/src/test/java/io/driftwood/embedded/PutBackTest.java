@@ -1,6 +1,7 @@
 package io.driftwood.embedded;
 
 import static java.util.Objects.requireNonNull;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -371,5 +372,17 @@ class PutBackTest {
         OldOrder read = old.get(now.allocate(Order.class, SAFE).as(OldOrder.class));
         Handle<Order> successor = now.allocate(Order.class, new Order(4, 8, "explosive"));
         assertRefused(() -> old.transact(tx -> tx.createInPlaceOf(successor, new OldOrder(5, read.cargo))));
+    }
+
+    @Test
+    @KnownBug("undo-refused-as-stale")
+    void anUndoByAPeekIsStored() {
+        stored("k", SAFE);
+        OldOrder moved = stored("j", OTHER);
+        assertDoesNotThrow(() -> old.update(tx -> {
+            oldOrders.put(tx, "k", moved);
+            oldOrders.put(tx, "k", requireNonNull(oldOrders.get(tx.peek(), "k")));
+        }));
+        assertEquals(SAFE, orders.get(now, "k"));
     }
 }
