@@ -172,7 +172,7 @@ More processor time goes on each replan below the knee, probably for the shorter
 | YCSB A, B, C and F with 64 threads, medians | 67, 150, 167, 56 | 68, 155, 162, 55 | level. C's p99 was 1.5 to 1.9 ms, against 1.2 to 1.5 |
 | one thread's scan of a list, millions | 4.7, 3.7, 3.7 | 5.1, 5.1, 5.1 | **slower** |
 
-Neither loss was traced. YCSB with 512 threads was not run, and nor was the floor.
+Neither loss was traced. A rough look at the scan, twice on shared cores, did not show it: 3.0 and 3.0 million for 0.2.0, 2.9 and 3.4 for `e708c4f8`, and 3.6 and 4.0 for `7f953644`. YCSB with 512 threads was not run, and nor was the floor.
 
 ### Where the time goes
 
