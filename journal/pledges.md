@@ -54,3 +54,9 @@ The case of a sponsor that an operator has wrongly declared gone stays outside t
 - Once A has made its pledge, C can't stand in for B, and the shard waits for B or for `recover --gone`. That is so from the end of the grace period, as under R9. No rule can have both: see the second option.
 - A stop writes one small record, `pledges`, for each log. A report has one more field, in protocol 10.
 - A recovery by pledges gets one term. If one of its members crashes after the vote and before its first entry, the group waits for the silent node.
+
+## A test that did not allow for pledges
+
+`RecoverCommandTest.allAreStoppedAndOneNeverReturns` once waited in vain for advice on all four groups: the shards were stuck, but the directory had gone on with nodes 1 and 2, in the very next term.
+R11 allows that if each has pledged to the other. Node 2 guesses the voter that it heard last, and an idle directory may have said nothing between node 1's farewell and node 3's pause. That is from the status and the code, since the nodes' logs were not kept.
+The test now commits in every group before the pause, so that node 2 has heard node 3 last. Its assertions are unchanged.

@@ -72,6 +72,9 @@ class RecoverCommandTest {
     void allAreStoppedAndOneNeverReturns(@TempDir Path directory) {
         checkThatNoSalvageIsNeeded(directory, cluster -> {
             cluster.stop(1);
+            // Node 2 will pledge to the node that it has heard last. If that were 1, the two might rightly need no
+            // operator (R11).
+            commitInEveryGroup(cluster);
             cluster.pause(3);
             cluster.stop(2);
             cluster.resume(3);
@@ -92,6 +95,16 @@ class RecoverCommandTest {
     @Test
     void allAreStoppedInTurnAndTheLastNeverReturns(@TempDir Path directory) {
         checkThatNoSalvageIsNeeded(directory, cluster -> List.of(1, 2, 3).forEach(cluster::stop));
+    }
+
+    /** The directory logs a program's joining. */
+    private static void commitInEveryGroup(LocalCluster cluster) {
+        try (Driftwood heap = Driftwood.connect(cluster.options().deadline(PATIENCE));
+                Scope scope = heap.scope()) {
+            for (int shard = 1; shard <= 3; shard++) {
+                var _ = scope.allocate(Place.onShard(shard), Draft.of().longs(0));
+            }
+        }
     }
 
     private static void checkThatNoSalvageIsNeeded(Path directory, Consumer<LocalCluster> stopAll) {
