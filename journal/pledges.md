@@ -57,6 +57,6 @@ The case of a sponsor that an operator has wrongly declared gone stays outside t
 
 ## A test that did not allow for pledges
 
-`RecoverCommandTest.allAreStoppedAndOneNeverReturns` once waited in vain for advice on all four groups: the shards were stuck, but the directory had gone on with nodes 1 and 2, in the very next term.
+`RecoverCommandTest.allAreStoppedAndOneNeverReturns` once waited in vain for advice on all four groups: the shards were stuck, but the directory had gone on with nodes 1 and 2.
 R11 allows that if each has pledged to the other. Node 2 guesses the voter that it heard last, and an idle directory may have said nothing between node 1's farewell and node 3's pause. That is from the status and the code, since the nodes' logs were not kept.
-The test now commits in every group before the pause, so that node 2 has heard node 3 last. Its assertions are unchanged.
+The test now commits in every group before the pause, so that node 2 has heard node 3 last. Its assertions are unchanged. A second reader agreed, and saw a far narrower race of the same kind in the test that stops all at once.
