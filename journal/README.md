@@ -174,6 +174,7 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | [Records with no class, and Python](classless-values.md) | Open the ordinary map by its own declaration, and run the Java client as Python's child | Indexes, roots and commits keep one implementation |
 | [Salvaged lists](salvaged-lists.md) | Repair a list once, when it is opened | Guessing in each call had bred three bugs |
 | [Declared types](declared-types.md) | Refuse a type unless all its values can be stored, and compare zoned times by instant and zone | Reading all that `declare` accepts found five more faults |
+| [Records that were read](records-that-were-read.md) | One brings its own newer data, and replaces no other, unless values only change places in one transaction | It deleted all that remembered where a record was read, and closed the last loss that took no operator |
 | [One set of rules for values](one-set-of-rules.md) | One merge and one equality for every writer, and the heap notes widths and retirements | About twenty bugs were disagreements among Java, `import` and Python |
 | [Python's values and calls](python-by-declaration.md) | Convert by the declared type both ways, and acknowledge a message only as the caller gets it | Eight losses and wrong answers came of converting by what a value is |
 

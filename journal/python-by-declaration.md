@@ -15,7 +15,7 @@ the others' answers. Checks of 0.2.0 found some twenty bugs in those three choic
 | Who knows the type | Python, from the declarations that it already had. Plain JSON goes as it is, and the gateway checks it | Tagging each value for the gateway. That needs no extra trip for `set` or `find`, but is a second dialect, and would not have named a key's parts or chosen a class's fields |
 | A dict with no `@type`, where several records may be | Converted if all of them agree on the result, and otherwise refused | The first record's types: a `Decimal` would be text in another's `String` |
 | Where an instance's other components are | In a table, by its identity, as in Java. A class with slots may allow no weak reference, so those are swept by their counts of references | In its `__dict__`. Copies would keep them, but `vars` and `pickle` would meet them, and slots leave no room. A subclass, which no dataclass equals |
-| What those do to the value that is replaced | Put back under their key, nothing. Elsewhere they never replace other data | Writing them as if they were given, which was the first attempt, and [undid other programs' writes](bugs/python-put-undoes-newer-write.md) |
+| What those do to the value that is replaced | Put back under their key, nothing. Elsewhere they never replace other data. [The rule](records-that-were-read.md#python) has the details | Writing them as if they were given, which was the first attempt, and [undid other programs' writes](bugs/python-put-undoes-newer-write.md) |
 
 ## Messages
 

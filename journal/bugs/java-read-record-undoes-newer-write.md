@@ -1,6 +1,6 @@
 # java-read-record-undoes-newer-write: a record that an older Java program has read overwrites a component that it lacks
 
-**Status.** Fixed in 0.3.0, but for [what passes for a move](stale-record-passes-for-a-move.md). Release 0.2.0 has it.
+**Status.** Fixed in 0.3.0. Release 0.2.0 has it. The fix below left [what passes for a move](stale-record-passes-for-a-move.md), and [one rule](../records-that-were-read.md) has since replaced it, with all its classes.
 
 **Found by** an independent check.
 

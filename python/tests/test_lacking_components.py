@@ -37,7 +37,8 @@ def whole_job(scope: Scope) -> dict[str, Any]:
 def test_a_record_that_is_moved_or_forwarded_is_whole(new_map: NewMap, scope: Scope, options: dict[str, bool]) -> None:
     older = make_dataclass("Job", [("order", str), ("leg", Leg)], **options)
     jobs, channel = new_map("jobs"), scope.open_channel(2)
-    jobs.put_all(scope, {"a": whole_job(scope), "other": {"order": "LF-2"}})
+    given = whole_job(scope)
+    jobs.put_all(scope, {"a": given, "other": given | {"order": "LF-2"}})
     whole, job = jobs.get(scope, "a"), scope.get(jobs.handle(scope, "a"), older)
     jobs.put_all(scope, {"new": job})
     jobs.put(scope, "other", job)
@@ -80,7 +81,7 @@ def test_what_it_carries_replaces_no_other_data(new_map: NewMap, scope: Scope) -
     jobs.put_all(scope, {"a": whole_job(scope), "b": {"holds": ["its own"]}, "bare": {}})
     job = jobs.get(scope, "a")
     jobs.put(scope, "a", {"leg": {"hours": 4}})
-    for key, value in (("b", jobs.get(scope, "bare")), ("b", job), ("a", job)):
+    for key, value in (("b", jobs.get(scope, "bare")), ("b", job), ("a", job), ("bare", job)):
         with pytest.raises(driftwood.WrongTypeError, match="newer data"):
             jobs.put(scope, key, value)
 
@@ -103,17 +104,64 @@ def test_one_that_was_read_by_a_handle_does_not_undo_a_clearing(new_map: NewMap,
         jobs.put(scope, "a", found[0])
 
 
-@pytest.mark.parametrize("by_handle", [False, True])
-def test_an_undo_does_not_take_what_the_other_had(new_map: NewMap, scope: Scope, by_handle: bool) -> None:
+@pytest.mark.parametrize("way", ["handle", "dict", "instance"])
+def test_an_undo_does_not_take_what_the_other_had(new_map: NewMap, scope: Scope, way: str) -> None:
     jobs = new_map("jobs", make_dataclass("Job", [("order", str)]))
     jobs.put_all(scope, {"a": {"order": "LF-1"}, "b": {"order": "LF-2", "holds": ["explosive"]}})
     job = jobs.get(scope, "a")
-    jobs.put(scope, "a", jobs.handle(scope, "b") if by_handle else jobs.get(scope, "b"))
+    other = jobs.handle(scope, "b")
+    if way == "instance":
+        jobs.remove(scope, "a")
+    jobs.put(scope, "a", {"handle": other, "dict": scope.get(other), "instance": jobs.get(scope, "b")}[way])
     with pytest.raises(driftwood.WrongTypeError, match="newer data"):
         jobs.put(scope, "a", job)
     jobs.remove(scope, "a")
     jobs.put(scope, "a", job)
     assert scope.get(jobs.handle(scope, "a")).items() >= {"order": "LF-1", "holds": []}.items()
+
+
+def test_values_change_places_in_a_transaction_and_back_again(new_map: NewMap, scope: Scope) -> None:
+    jobs = new_map("jobs", Job)
+    jobs.put_all(scope, {"a": whole_job(scope), "b": {"order": "LF-2", "leg": {"to": "Oslo", "hours": 8}}})
+    wholes = [scope.get(jobs.handle(scope, key)) for key in "ab"]
+    read = [jobs.get(scope, key) for key in "ab"]
+    with pytest.raises(driftwood.WrongTypeError, match="newer data"):
+        scope.transact(lambda tx: jobs.put(tx, "a", read[1]))
+    for keys in ("ba", "ab"):
+        scope.transact(lambda tx, keys=keys: jobs.put_all(tx, dict(zip(keys, read, strict=True))))
+        assert [scope.get(jobs.handle(scope, key)) for key in keys] == wholes
+
+    scope.transact(lambda tx: jobs.put_all(tx, {"a": Job("LF-1", read[1].leg), "b": Job("LF-2", read[0].leg)}))
+    assert [scope.get(jobs.handle(scope, key))["leg"] for key in "ba"] == [each["leg"] for each in wholes]
+
+
+def test_lookalikes_do_not_undo_an_exchange_of_what_they_lack(new_map: NewMap, scope: Scope) -> None:
+    jobs = new_map("jobs", make_dataclass("Job", [("order", str)]))
+    jobs.put_all(scope, {"a": {"holds": ["explosive"]}, "b": {"holds": ["customs"]}})
+    by_handle = {key: scope.get(jobs.handle(scope, key), type(jobs.get(scope, key))) for key in "ab"}
+    by_key = jobs.get_all(scope, "ab")
+    jobs.put_all(scope, {"a": {"holds": ["customs"]}, "b": {"holds": ["explosive"]}})
+    with pytest.raises(driftwood.WrongTypeError, match="newer data"):
+        scope.transact(lambda tx: jobs.put_all(tx, by_handle))
+    scope.transact(lambda tx: jobs.put_all(tx, by_key))
+    assert [scope.get(jobs.handle(scope, key))["holds"] for key in "ab"] == [["customs"], ["explosive"]]
+
+
+def test_an_attempt_that_failed_has_no_bearing_on_a_put(new_map: NewMap, scope: Scope) -> None:
+    jobs = new_map("jobs", Job)
+    jobs.put(scope, "a", whole_job(scope))
+    job = jobs.get(scope, "a")
+
+    def fail(tx: driftwood.Transaction) -> None:
+        jobs.remove(tx, "a")
+        raise LookupError
+
+    with pytest.raises(LookupError):
+        scope.transact(fail)
+    jobs.put(scope, "a", {"holds": ["customs"]})
+    job.leg.to = "Oslo"
+    jobs.put(scope, "a", job)
+    assert scope.get(jobs.handle(scope, "a"))["holds"] == ["customs"]
 
 
 def test_changed_elements_keep_their_own_unless_others_have_changed_them(scope: Scope) -> None:

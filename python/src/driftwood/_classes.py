@@ -105,25 +105,17 @@ def _references_to(entry: tuple[Any, Any]) -> int:
     return sys.getrefcount(entry[0])
 
 
-class Tenure:
-    """The time for which a map's key has one thing. It ends when this program puts another there, or removes it."""
-
-    __slots__ = ("__weakref__",)
-
-
 @dataclasses.dataclass(slots=True)
 class Rest:
     """The components that an instance was read with, and that its class has no field for."""
 
     json: dict[str, Any]
     as_in_dict: Callable[[dict[str, Any]], dict[str, Any]]
-    shown: dict[str, Any]
-    """Those of its other components that are plain, as they were read."""
-    entry: Any = None
-    """What stands for the map and the key where it, or its handle, was found."""
-    tenure: Tenure | None = None
-    """None unless it was read by that key."""
-    by_handle: bool = False
+    as_read: Callable[[], Any]
+    """Gives another instance that is as this one was read."""
+    source: Any = None
+    """For a map's value, what stands for that map."""
+    key: Any = None
 
 
 lacking = Remembered()

@@ -14,15 +14,13 @@ class _EarlyHash:
 class Handle:
     """Points to an object, and keeps it alive until its scope closes. Handles are equal if they name one object."""
 
-    __slots__ = ("_early", "_entry", "_link", "_place", "_table", "id")
+    __slots__ = ("_early", "_link", "_place", "_table", "id")
 
     def __init__(self, link: "Link", table: int, place: int, object_id: int | None) -> None:
         self._link = link
         self._table = table
         self._place = place
         self._early: _EarlyHash | None = None
-        self._entry: Any = None
-        """What stands for the map and the key where it was found, if any."""
         self.id = object_id
         """As Java's `Ref.id`. None until the transaction that made the object has committed."""
 
@@ -63,8 +61,6 @@ class Cluster:
 
     def __init__(self) -> None:
         self.hashed_early: weakref.WeakValueDictionary[int, _EarlyHash] = weakref.WeakValueDictionary()
-        self.tenures: weakref.WeakValueDictionary[Any, Any] = weakref.WeakValueDictionary()
-        """By map and key, for as long as an instance that was read there lives."""
 
 
 class Link:

@@ -7,7 +7,7 @@ from itertools import repeat
 from typing import Any, Generic, NamedTuple, Self, TypeVar
 
 from . import _times
-from ._classes import Tenure, check_is_record, lacking
+from ._classes import check_is_record, lacking
 from ._gateway import unchanged
 from ._handles import Handle
 from ._iterators import Unbroken
@@ -47,12 +47,6 @@ class Range:
     descending: bool = False
 
 
-def _hashable(key: Any) -> Any:
-    if isinstance(key, dict):
-        return frozenset((name, _hashable(part)) for name, part in key.items())
-    return tuple(map(_hashable, key)) if isinstance(key, list) else key
-
-
 class _Opened:
     """A map as one gateway has it."""
 
@@ -66,50 +60,21 @@ class _Opened:
         self.value = keeping_none(values.read.record(wire["valueType"], record))
         self.write_key = values.write.key(wire["keyType"])
         self._write = values.write.entry(wire["valueType"], record)
-        self._cluster = values.link.cluster
-        self._where = where if isinstance(where, str) else where.id or id(where)
+        self._source = (values.link.cluster, where)
         self._has_classes = record is not dict
-
-    def entry_at(self, key: Any) -> Any:
-        return self._cluster, self._where, _hashable(self.write_key(key))
-
-    def _tenure(self, entry: Any) -> Tenure | None:
-        found: Tenure | None = self._cluster.tenures.get(entry[1:])
-        return found
 
     def were_read(self, keys: Iterable[Any], values: Iterable[Any]) -> None:
         if self._has_classes:
             for key, value in zip(keys, values, strict=True):
                 if rest := lacking.get(value):
-                    rest.entry = self.entry_at(key)
-                    rest.tenure = self._cluster.tenures.setdefault(rest.entry[1:], Tenure())
+                    rest.source, rest.key = self._source, key
 
     def write(self, what: str, key: Any, value: Any) -> Any:
-        """An instance that goes back where it was read leaves the components that it lacks as they are by now.
-
-        One that only may be an earlier state of what is there is refused, even if those have just been cleared.
-        """
+        """An instance that is changed and put back stands for the copy that Java would construct, and so inherits."""
         written, rest = self._write(what, value), lacking.get(value)
-        if not rest:
-            return written
-        entry = self.entry_at(key)
-        if rest.entry == entry:
-            if rest.tenure is not None and rest.tenure is self._tenure(entry):
-                written["@putBack"] = True
-            else:
-                written["@readAs"] = {}
-        elif rest.by_handle and rest.entry is None:
-            written["@readAs"] = rest.shown
+        if rest and rest.source == self._source and self.write_key(rest.key) == self.write_key(key):
+            written["@putBack"] = "unchanged" if written == self._write(what, rest.as_read()) else "changed"
         return written
-
-    def was_written(self, key: Any, value: Any) -> None:
-        """What the key has now is another thing's, if that came from elsewhere."""
-        if not self._cluster.tenures:
-            return
-        entry, rest = self.entry_at(key), lacking.get(value)
-        is_moved = rest and (rest.entry != entry or rest.tenure is not self._tenure(entry))
-        if value is None or is_moved or isinstance(value, Handle):
-            self._cluster.tenures.pop(entry[1:], None)
 
     def entries(self, rows: list[Any]) -> list[Entry[Any]]:
         if not rows:
@@ -118,13 +83,9 @@ class _Opened:
         columns = (
             keys if self.key is unchanged else list(map(self.key, keys)),
             self.many(list(values)),
-            list(map(self.values.link.handle, handles)),
+            map(self.values.link.handle, handles),
         )
         self.were_read(*columns[:2])
-        if self._has_classes:
-            for value, handle in zip(*columns[1:], strict=True):
-                if rest := lacking.get(value):
-                    handle._entry = rest.entry
         return list(map(tuple.__new__, repeat(Entry), zip(*columns, strict=True)))
 
 
@@ -201,10 +162,7 @@ class HeapMap(Generic[V]):
         """The value's object, without reading it."""
         opened = self._for(context)
         found = context._call("map.handle", map=opened.number, key=opened.write_key(key))
-        handle = context._link.handle_or_none(found)
-        if handle is not None:
-            handle._entry = opened.entry_at(key)
-        return handle
+        return context._link.handle_or_none(found)
 
     def size(self, context: Context) -> int:
         """It reads every key."""
@@ -213,27 +171,19 @@ class HeapMap(Generic[V]):
 
     def put(self, context: Scope | Transaction, key: Any, value: V | Mapping[str, Any] | Handle) -> Handle | None:
         """Makes a new object of the value, and gives the one that it replaces. What the value leaves out is kept."""
-        opened = self._for(context)
-        old = self._displace(context, "map.put", key, value=opened.write("value", key, value))
-        opened.was_written(key, value)
-        return old
+        return self._displace(context, "map.put", key, value=self._for(context).write("value", key, value))
 
     def put_if_absent(
         self, context: Scope | Transaction, key: Any, value: V | Mapping[str, Any] | Handle
     ) -> Handle | None:
         """Gives the object that was there, or None if this one went in."""
-        opened = self._for(context)
-        old = self._displace(context, "map.put", key, value=opened.write("value", key, value), ifAbsent=True)
-        if old is None:
-            opened.was_written(key, None)
-        return old
+        return self._displace(
+            context, "map.put", key, value=self._for(context).write("value", key, value), ifAbsent=True
+        )
 
     def remove(self, context: Scope | Transaction, key: Any) -> Handle | None:
         """Gives the object that was there."""
-        opened = self._for(context)
-        old = self._displace(context, "map.remove", key)
-        opened.was_written(key, None)
-        return old
+        return self._displace(context, "map.remove", key)
 
     def _displace(self, context: Context, method: str, key: Any, **params: Any) -> Handle | None:
         opened = self._for(context)
@@ -248,8 +198,6 @@ class HeapMap(Generic[V]):
         keys = list(map(opened.write_key, entries))
         values = [opened.write(str(wire), *entry) for wire, entry in zip(keys, entries.items(), strict=True)]
         context._write("map.putAll", map=opened.number, keys=keys, values=values)
-        for key, value in entries.items():
-            opened.was_written(key, value)
 
     def expect(self, tx: Transaction, key: Any, handle: Handle | None) -> None:
         """At the commit the key must point to this object, or for None be absent."""

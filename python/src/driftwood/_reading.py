@@ -3,8 +3,10 @@
 import copy
 import enum
 import inspect
+import marshal
 import typing
 from collections.abc import Callable
+from functools import partial
 from itertools import repeat
 from operator import itemgetter
 from typing import Any
@@ -19,9 +21,6 @@ Reader = Callable[[Any], Any]
 """It is never given None."""
 
 ListReader = Callable[[list[Any]], list[Any]]
-
-_WHOLE = (str, int, bool)
-"""What is the same in JSON whether it is read or written."""
 
 
 class Readers:
@@ -74,15 +73,16 @@ class Readers:
         def as_in_dict(rest: dict[str, Any]) -> Any:
             return self._alike(name, dict)([copy.deepcopy(rest)])[0]
 
-        named = list(plan.components.values())
-
         def remembering(records: list[Any]) -> list[Any]:
-            shown = [{key: each[key] for key in named if type(each.get(key)) in _WHOLE} for each in records]
+            copies = list(map(marshal.dumps, records))
             instances = construct(convert(records))
-            for instance, members, plain in zip(instances, records, shown, strict=True):
+            for instance, members, copied in zip(instances, records, copies, strict=True):
                 rest = {each: members[each] for each in plan.lacking if each in members}
-                lacking.put(instance, Rest(rest, as_in_dict, plain))
+                lacking.put(instance, Rest(rest, as_in_dict, partial(as_read, copied)))
             return instances
+
+        def as_read(copied: bytes) -> Any:
+            return remembering([marshal.loads(copied)])[0]
 
         return remembering
 

@@ -5,7 +5,7 @@ import inspect
 from collections.abc import Callable, Generator, Iterable, Iterator
 from typing import Any, Generic, Self, TypeVar, overload
 
-from ._classes import ANY, check_is_record, heap_name, lacking
+from ._classes import ANY, check_is_record, heap_name
 from ._gateway import unchanged
 from ._handles import Handle
 from ._iterators import Unbroken
@@ -59,7 +59,7 @@ class Context:
     def get(self, handle: Handle, record: Any) -> Any: ...
     def get(self, handle: Handle, record: Any = dict) -> Any:
         """A copy of the object, as a dict, a dataclass, or whichever of a union of dataclasses it is."""
-        return _read_by(handle, self._reader(record)(self._call("get", handle=self._link.number_of(handle))))
+        return self._reader(record)(self._call("get", handle=self._link.number_of(handle)))
 
     @overload
     def get_all(self, handles: Iterable[Handle]) -> list[Record]: ...
@@ -69,18 +69,11 @@ class Context:
     def get_all(self, handles: Iterable[Handle], record: Any) -> list[Any]: ...
     def get_all(self, handles: Iterable[Handle], record: Any = dict) -> list[Any]:
         """Several objects, in the time that it takes to get one."""
-        read, asked = self._reader(record), list(handles)
-        found = self._call("getAll", handles=list(map(self._link.number_of, asked)))
-        return list(map(_read_by, asked, map(read, found)))
+        read = self._reader(record)
+        return list(map(read, self._call("getAll", handles=list(map(self._link.number_of, handles)))))
 
     def get_root(self, name: str) -> Handle | None:
         return self._link.handle_or_none(self._call("getRoot", name=name))
-
-
-def _read_by(handle: Handle, value: T) -> T:
-    if rest := lacking.get(value):
-        rest.entry, rest.by_handle = handle._entry, True
-    return value
 
 
 class _Writer(Context):

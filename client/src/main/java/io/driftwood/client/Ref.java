@@ -107,8 +107,8 @@ public final class Ref {
         return early.value;
     }
 
-    /** For the typed layer. Unrelated clusters use the same ids. A cluster shares this with its backups. */
-    public long heap() {
+    /** Unrelated clusters use the same ids. A cluster shares this with its backups. */
+    long heap() {
         return ClusterMap.origin(owner.engine.cluster());
     }
 

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.driftwood.client.internal.transactions.Access;
 import io.driftwood.wire.Bytes;
-import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.PathLayout;
 import io.driftwood.wire.Refs;
@@ -55,16 +54,6 @@ public final class View {
     /** See {@link Ref#id}. */
     public long id() {
         return resolved(id);
-    }
-
-    /** For the typed layer: zero for a message, or an object that a transaction is making. */
-    public long idOrZero() {
-        return Refs.isName(id) ? 0 : id;
-    }
-
-    /** For the typed layer: see {@link Ref#heap}. */
-    public long heap() {
-        return ClusterMap.origin(owner.engine.cluster());
     }
 
     /** An object that a transaction is making has only a name, which means nothing outside it. */

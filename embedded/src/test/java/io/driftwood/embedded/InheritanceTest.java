@@ -106,18 +106,21 @@ class InheritanceTest {
             NewCabin paid = new NewCabin(BOB, List.of(), 0);
             OldCabin whole = old.get(now.allocate(NewCabin.class, paid).as(OldCabin.class));
             NewCabin owing = new NewCabin(ANN, List.of(), 9);
+            NewFare settled = new NewFare("Ann", 0);
+            List<NewCabin> before =
+                    List.of(owing, new NewCabin(settled, List.of(), 9), new NewCabin(settled, List.of(), 0));
             List<OldCabin> values = List.of(constructed, new OldCabin(whole.upper, List.of()), whole);
             List<NewCabin> expected =
                     List.of(new NewCabin(new NewFare("Bob", 500), List.of(), 9), new NewCabin(BOB, List.of(), 9), paid);
             for (Consumer<OldCabin> way : ways) {
                 for (int i = 0; i < values.size(); i++) {
-                    map.put(now, "k", owing);
+                    map.put(now, "k", before.get(i));
                     way.accept(values.get(i));
                     assertEquals(expected.get(i), map.get(now, "k"));
                 }
                 for (NewCabin replaced : List.of(owing, new NewCabin(ANN, List.of(), 0))) {
                     map.put(now, "k", replaced);
-                    for (OldCabin lacking : List.of(read, new OldCabin(read.upper, List.of())))
+                    for (OldCabin lacking : List.of(read, new OldCabin(read.upper, List.of()), values.get(1), whole))
                         assertTrue(failureOf(() -> way.accept(lacking)) instanceof WrongTypeException);
                     assertEquals(replaced, map.get(now, "k"));
                 }

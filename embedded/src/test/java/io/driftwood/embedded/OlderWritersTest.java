@@ -398,11 +398,15 @@ class OlderWritersTest {
                 Old.Cargo moved = requireNonNull(oldMap.get(tx, "a"));
                 oldMap.remove(tx, "a");
                 oldMap.put(tx, "b", moved);
+                oldMap.remove(tx, "taken");
                 oldMap.put(tx, "taken", moved);
                 oldList.add(tx, moved);
             });
             Old.Cargo read = requireNonNull(oldMap.get(old, "b"));
             oldMap.put(old, "c", read);
+            assertRefused("other newer data", () -> oldMap.put(old, "taken too", read));
+            assertEquals(other, map.get(now, "taken too"));
+            map.put(now, "taken too", cargo(6));
             oldMap.put(old, "taken too", read);
             oldList.add(old, read);
             for (String key : List.of("b", "c", "taken", "taken too")) assertEquals(cargo(5), map.get(now, key));
@@ -442,6 +446,8 @@ class OlderWritersTest {
         Handle<New.Trip> trip = now.allocate(New.Trip.class, trip(1));
         Handle<Old.Trip> same = trip.as(Old.Trip.class);
         Old.Stop read = old.get(same).stops().get(1);
+        assertRefused("other newer data", () -> old.set(same, Old.Trip.FIRST, read));
+        old.set(same, Old.Trip.FIRST, null);
         old.set(same, Old.Trip.FIRST, read);
         assertEquals(oslo, now.get(trip).first());
 

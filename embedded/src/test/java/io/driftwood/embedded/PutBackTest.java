@@ -18,18 +18,23 @@ import io.driftwood.client.typed.HeapName;
 import io.driftwood.client.typed.Immutable;
 import io.driftwood.client.typed.Schema;
 import io.driftwood.client.typed.TypedScope;
-import io.driftwood.testing.KnownBug;
+import io.driftwood.client.typed.TypedTransaction;
 import java.time.Duration;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
-/** A record that goes back where it was read is refused if the newer data there has changed. */
+/** A record that was read never replaces other newer data, unless the values only change places within one transaction. */
 @WithDriftwood
 class PutBackTest {
     @HeapName("Cargo")
@@ -164,18 +169,22 @@ class PutBackTest {
         }
     }
 
-    /** Its handle may have left the key before it was read, and the stored value be another thing. */
     @Test
-    void oneThatWasReadByItsKeysHandleIsRefusedOverOtherNewerData() {
+    void soDoesOneThatWasReadByAHandleOrUnderAnotherKey() {
+        OldOrder byKey = stored("j", SAFE);
         orders.put(now, "k", SAFE);
         Handle<OldOrder> first = handle();
-        OldOrder read = old.get(first);
-        orders.put(now, "k", EXPLOSIVE);
-        assertThrows(WrongTypeException.class, () -> oldOrders.put(old, "k", read));
-        oldOrders.put(old, "k", stored("j", OTHER));
-        OldOrder late = old.get(first);
-        for (OldOrder undo : List.of(late, new OldOrder(4, late.cargo)))
-            assertThrows(WrongTypeException.class, () -> oldOrders.put(old, "k", undo));
+        OldOrder early = old.get(first);
+        for (Order since : List.of(EXPLOSIVE, OTHER, new Order(5, 7, ""))) {
+            orders.put(now, "k", since);
+            for (OldOrder read : List.of(byKey, early, old.get(first))) {
+                for (OldOrder stale : List.of(read, new OldOrder(4, read.cargo))) {
+                    assertRefused(() -> oldOrders.put(old, "k", stale));
+                    assertRefused(() -> old.update(tx -> oldOrders.put(tx, "k", stale)));
+                    assertEquals(since, orders.get(now, "k"));
+                }
+            }
+        }
     }
 
     @Test
@@ -206,42 +215,76 @@ class PutBackTest {
     }
 
     @Test
-    void anUndoBringsBackTheRecordsOwnAndThenItIsAtHomeAgain() {
-        for (Order other : List.of(OTHER, new Order(4, 9, "toxic"))) {
-            OldOrder b = stored("j", other);
-            List<Runnable> mistakes = List.of(
-                    () -> oldOrders.put(old, "k", b),
-                    () -> oldOrders.put(old, "k", new OldOrder(4, b.cargo)),
-                    () -> old.set(handle(), OldOrder.CARGO, b.cargo),
-                    () -> oldOrders.remove(old, "k"),
-                    () -> {
-                        oldOrders.remove(old, "k");
-                        oldOrders.put(old, "k", b);
-                    });
-            for (Runnable mistake : mistakes) {
-                OldOrder a = stored("k", SAFE);
-                mistake.run();
-                oldOrders.put(old, "k", a);
-                assertEquals(SAFE, orders.get(now, "k"));
-                orders.put(now, "k", EXPLOSIVE);
-                assertRefused(() -> oldOrders.put(old, "k", a));
-                assertEquals(EXPLOSIVE, orders.get(now, "k"));
-            }
+    void anUndoBringsBackTheRecordsOwnHoweverItWasRead() {
+        OldOrder before = stored("k", SAFE);
+        Handle<OldOrder> first = handle();
+        OldOrder b = stored("j", OTHER);
+        List<Function<TypedTransaction, OldOrder>> reads =
+                List.of(tx -> before, tx -> tx.get(first), tx -> requireNonNull(oldOrders.get(tx.peek(), "k")));
+        for (var read : reads) {
+            old.update(tx -> {
+                oldOrders.put(tx, "k", b);
+                oldOrders.put(tx, "k", read.apply(tx));
+            });
+            assertEquals(SAFE, orders.get(now, "k"));
+            old.update(tx -> {
+                OldCargo own = read.apply(tx).cargo;
+                tx.set(handle(), OldOrder.CARGO, b.cargo);
+                oldOrders.set(tx, "k", OldOrder.CARGO, own);
+            });
+            assertEquals(SAFE, orders.get(now, "k"));
         }
     }
 
     @Test
-    void soDoesAnUndoInTheSameTransactionOrAfterAnotherHandle() {
+    void valuesChangePlacesInATransactionAndBackAgain() {
+        List<Order> all = List.of(SAFE, new Order(6, 1, "none"), OTHER, new Order(7, 2, ""));
+        List<OldOrder> read = IntStream.range(0, all.size())
+                .mapToObj(at -> stored("k" + at, all.get(at)))
+                .toList();
+        for (int shift : new int[] {1, 3, 0}) {
+            old.update(tx -> {
+                for (int at = 0; at < all.size(); at++) oldOrders.put(tx, "k" + at, read.get((at + shift) % 4));
+            });
+            for (int at = 0; at < all.size(); at++) assertEquals(all.get((at + shift) % 4), orders.get(now, "k" + at));
+        }
+    }
+
+    @Test
+    void soDoFieldsThatAreSetBeforeTheirObjectsHaveCome() {
+        Handle<OldOrder> one = now.allocate(Order.class, SAFE).as(OldOrder.class);
+        Handle<OldOrder> other = now.allocate(Order.class, OTHER).as(OldOrder.class);
+        List<OldOrder> read = old.getAll(List.of(one, other));
+        assertRefused(() -> old.update(tx -> tx.set(one, OldOrder.CARGO, read.get(1).cargo)));
+        old.update(tx -> {
+            tx.set(one, OldOrder.CARGO, read.get(1).cargo);
+            tx.set(other, OldOrder.CARGO, read.get(0).cargo);
+        });
+        assertEquals(OTHER.cargo, now.get(one.as(Order.class)).cargo);
+        assertEquals(SAFE.cargo, now.get(other.as(Order.class)).cargo);
+    }
+
+    @Test
+    void butNotIfOneIsStaleOrTheOtherIsOnlyCopied() {
         OldOrder a = stored("k", SAFE);
         OldOrder b = stored("j", OTHER);
-        old.update(tx -> {
-            oldOrders.put(tx, "k", b);
-            oldOrders.put(tx, "k", a);
-        });
-        assertEquals(SAFE, orders.get(now, "k"));
-        oldOrders.put(old, "k", requireNonNull(oldOrders.handle(old, "j")));
-        oldOrders.put(old, "k", a);
-        assertEquals(SAFE, orders.get(now, "k"));
+        Order since = new Order(4, 8, "explosive");
+        orders.putAll(now, Map.of("k", since, "last", new Order(1, 1, "explosive")));
+        List<Consumer<TypedTransaction>> bodies = List.of(
+                tx -> oldOrders.putAll(tx, Map.of("k", b, "j", a)),
+                tx -> oldOrders.putAll(tx, Map.of("k", a, "last", requireNonNull(oldOrders.get(tx, "k")))),
+                tx -> oldOrders.putAll(tx, Map.of("k", a, "new", requireNonNull(oldOrders.get(tx, "k")))));
+        for (var body : bodies) assertRefused(() -> old.update(body));
+        assertEquals(Map.of("k", since, "j", OTHER), orders.getAll(now, List.of("k", "j", "new")));
+    }
+
+    @Test
+    void norIfANewerProgramHasExchangedJustWhatTheOlderCannotSee() {
+        Map<String, OldOrder> read = Map.of("k", stored("k", SAFE), "j", stored("j", EXPLOSIVE));
+        Map<String, Order> since = Map.of("k", EXPLOSIVE, "j", SAFE);
+        orders.putAll(now, since);
+        assertRefused(() -> old.update(tx -> oldOrders.putAll(tx, read)));
+        assertEquals(since, orders.getAll(now, List.of("k", "j")));
     }
 
     @Test
@@ -285,40 +328,63 @@ class PutBackTest {
     }
 
     @Test
-    void aHandleThatReturnsToItsKeyDisplacesWhatWasThere() {
-        orders.put(now, "k", SAFE);
-        Handle<OldOrder> first = handle();
-        oldOrders.put(old, "k", stored("j", OTHER));
-        OldOrder b = requireNonNull(oldOrders.get(old, "k"));
-        oldOrders.put(old, "k", first);
-        oldOrders.put(old, "k", b);
-        assertEquals(OTHER, orders.get(now, "k"));
-    }
+    void aClearingLastsThroughOtherWritesOfTheOlderProgram() {
+        @HeapName("Seal")
+        record OldSeal(long number) {}
+        @HeapName("Seal")
+        record Seal(long number, String hazard) {}
 
-    @Test
-    void soDoesNull() {
-        List<Runnable> ways = List.of(
-                () -> oldOrders.set(old, "k", OldOrder.CARGO, null),
-                () -> old.set(handle(), OldOrder.CARGO, null),
-                () -> old.update(tx -> oldOrders.set(tx, "k", OldOrder.CARGO, null)));
-        for (Runnable way : ways) {
-            OldCargo read = stored("k", EXPLOSIVE).cargo;
-            way.run();
-            orders.set(now, "k", Order.CARGO, OTHER.cargo);
-            oldOrders.set(old, "k", OldOrder.CARGO, read);
-            assertEquals(EXPLOSIVE, orders.get(now, "k"));
+        TypedScope early = Schema.declare(older.heap(), OldSeal.class).in(old.raw());
+        TypedScope late = Schema.declare(older.heap(), Seal.class).in(now.raw());
+        try (var oldSeals = HeapMap.create(early.schema(), String.class, OldSeal.class);
+                var seals = HeapMap.open(late.schema(), oldSeals.ref(), String.class, Seal.class)) {
+            seals.put(late, "k", new Seal(1, "toxic"));
+            OldSeal stale = requireNonNull(oldSeals.get(early, "k"));
+            seals.put(late, "k", new Seal(1, ""));
+            oldSeals.put(early, "k", new OldSeal(2));
+            oldSeals.put(early, "k", requireNonNull(oldSeals.get(early, "k")));
+            assertRefused(() -> oldSeals.put(early, "k", stale));
+            assertEquals(new Seal(2, ""), seals.get(late, "k"));
+
+            oldSeals.put(early, "never had one", new OldSeal(3));
+            oldSeals.put(early, "never had one", stale);
+            assertEquals(new Seal(1, "toxic"), seals.get(late, "never had one"));
         }
     }
 
     @Test
-    void butNotACopyThatIsStoredElsewhere() {
+    void equalNewerDataMayBeStoredInOtherFields() {
+        @HeapName("Convoy")
+        record OldConvoy(long number) {}
+        @HeapName("Convoy")
+        record Convoy(long number, List<Handle<Order>> orders, Set<String> ports) {}
+
+        TypedScope early = Schema.declare(older.heap(), OldConvoy.class).in(old.raw());
+        TypedScope late = Schema.declare(older.heap(), Convoy.class).in(now.raw());
+        List<Handle<Order>> carried = List.of(now.allocate(Order.class, SAFE));
+        SequencedSet<String> ports = new LinkedHashSet<>(List.of("Hull", "Oslo"));
+        Convoy first = new Convoy(1, carried, ports);
+        OldConvoy read = early.get(late.allocate(Convoy.class, first).as(OldConvoy.class));
+        Handle<Convoy> since = late.allocate(Convoy.class, new Convoy(2, carried, ports.reversed()));
+        assertEquals(
+                first,
+                late.get(early.transact(tx -> tx.createInPlaceOf(since, read)).as(Convoy.class)));
+    }
+
+    @Test
+    void onceTheValueHasBeenRemovedARecordBringsItsOwn() {
         OldOrder a = stored("k", SAFE);
-        OldOrder b = stored("j", OTHER);
-        Handle<OldOrder> first = handle();
-        old.update(tx -> oldOrders.put(tx, "other", tx.createInPlaceOf(first, b)));
         orders.put(now, "k", EXPLOSIVE);
-        assertRefused(() -> oldOrders.put(old, "k", a));
-        assertEquals(EXPLOSIVE, orders.get(now, "k"));
+        old.update(tx -> {
+            oldOrders.set(tx, "k", OldOrder.CARGO, null);
+            oldOrders.set(tx, "k", OldOrder.CARGO, a.cargo);
+        });
+        assertEquals(new Order(4, SAFE.cargo, "explosive"), orders.get(now, "k"));
+        old.update(tx -> {
+            oldOrders.remove(tx, "k");
+            oldOrders.put(tx, "k", a);
+        });
+        assertEquals(SAFE, orders.get(now, "k"));
     }
 
     private static List<Cargo> stack(String... hazards) {
@@ -334,6 +400,7 @@ class PutBackTest {
         now.set(hold, Hold.BAYS, Map.of("Aa", EXPLOSIVE.cargo, "BB", OTHER.cargo));
         assertRefused(() -> old.set(same, OldHold.BAYS, read));
         assertEquals(EXPLOSIVE.cargo, now.get(hold).bays.get("Aa"));
+        now.set(hold, Hold.BAYS, bays);
         old.set(same, OldHold.BAYS, Map.of("Aa", requireNonNull(read.get("BB")), "BB", requireNonNull(read.get("Aa"))));
         assertEquals(Map.of("Aa", OTHER.cargo, "BB", SAFE.cargo), now.get(hold).bays);
     }
@@ -355,19 +422,17 @@ class PutBackTest {
     }
 
     @Test
-    void aNewerProgramsMessageIsNewsEvenOfALookalike() throws InterruptedException {
-        orders.put(now, "k", SAFE);
+    void aMessageMayBeOlderThanWhatItReplaces() throws InterruptedException {
         var channel = old.raw().openChannel(Place.anywhere(), 1);
-        now.send(channel, EXPLOSIVE);
-        oldOrders.put(
-                old,
-                "k",
-                old.receive(channel, OldOrder.class, Duration.ofMinutes(1)).orElseThrow());
+        now.send(channel, SAFE);
+        orders.put(now, "k", EXPLOSIVE);
+        OldOrder received =
+                old.receive(channel, OldOrder.class, Duration.ofMinutes(1)).orElseThrow();
+        assertRefused(() -> oldOrders.put(old, "k", received));
         assertEquals(EXPLOSIVE, orders.get(now, "k"));
     }
 
     @Test
-    @KnownBug("stale-record-passes-for-a-move")
     void andOverASuccessorThatLooksDifferent() {
         OldOrder read = old.get(now.allocate(Order.class, SAFE).as(OldOrder.class));
         Handle<Order> successor = now.allocate(Order.class, new Order(4, 8, "explosive"));
@@ -375,7 +440,6 @@ class PutBackTest {
     }
 
     @Test
-    @KnownBug("undo-refused-as-stale")
     void anUndoByAPeekIsStored() {
         stored("k", SAFE);
         OldOrder moved = stored("j", OTHER);

@@ -32,6 +32,7 @@ import org.junit.jupiter.api.Test;
 class TwoVersionsFuzzTest {
     private static final int SEEDS = Integer.getInteger("versionSeeds", 6);
     private static final int STEPS = 400;
+    private static final int EXCHANGES = 60;
 
     @Test
     void whenTheOlderDeclaresFirst() throws Exception {
@@ -53,21 +54,26 @@ class TwoVersionsFuzzTest {
                 Schema.declare(heap, TwoVersions.Old.TYPES.toArray(Class<?>[]::new));
                 Schema.declare(heap, TwoVersions.MiddlePart.class);
             }
-            AtomicInteger putBack = new AtomicInteger();
+            AtomicInteger stale = new AtomicInteger();
+            AtomicInteger exchanged = new AtomicInteger();
             List<Callable<Integer>> runs = LongStream.range(0, SEEDS)
                     .<Callable<Integer>>mapToObj(seed -> () -> {
                         try (TwoVersionsRun run =
                                 new TwoVersionsRun(heap, 2 * seed + (isNewerFirst ? 1 : 0), isNewerFirst)) {
                             run.run(STEPS);
-                            putBack.addAndGet(run.model.places.putBack);
-                            return run.refusals;
+                            int refused = run.refusals;
+                            stale.addAndGet(run.overwritesRefused);
+                            run.exchange(EXCHANGES);
+                            exchanged.addAndGet(run.overwritesStored);
+                            return refused;
                         }
                     })
                     .toList();
             int refusals = 0;
             for (Future<Integer> run : threads.invokeAll(runs)) refusals += run.get();
             assertTrue(refusals > 0 && refusals < SEEDS * STEPS / 5, refusals + " steps were refused");
-            assertTrue(putBack.get() > SEEDS, "only " + putBack + " records were put back where they were read");
+            assertTrue(stale.get() > SEEDS, "only " + stale + " steps would have overwritten newer data");
+            assertTrue(exchanged.get() > SEEDS, "only " + exchanged + " steps exchanged newer data");
         }
     }
 

@@ -25,6 +25,8 @@ import io.driftwood.embedded.TwoVersions.Permit;
 import io.driftwood.embedded.VersionModel.Stored;
 import java.lang.reflect.RecordComponent;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -63,13 +65,18 @@ final class TwoVersionsRun implements AutoCloseable {
     private final VersionedProgram newer;
     private final List<Ref> channels;
     private final RandomRecords values;
-    final VersionModel model;
+    private final VersionModel model;
     private Map<Cell, Stored> committed = new HashMap<>();
     private Map<Cell, Stored> cells = new HashMap<>();
     private final StringBuilder story = new StringBuilder();
     private final Set<Cell> received = new HashSet<>();
 
     int refusals;
+
+    /** Steps in which a record that was read replaced other newer data, and so had to be part of an exchange. */
+    int overwritesRefused;
+
+    int overwritesStored;
 
     TwoVersionsRun(Driftwood heap, long seed, boolean isNewerFirst) {
         this.heap = heap;
@@ -111,38 +118,82 @@ final class TwoVersionsRun implements AutoCloseable {
         }
     }
 
+    /** The older program puts the values of some cells back in another order, which random calls would seldom do. */
+    void exchange(int steps) {
+        Random seeds = new Random(seed);
+        for (int step = 0; step < steps; step++) {
+            int kind = seeds.nextInt(newer.types.size());
+            long luck = seeds.nextLong();
+            try {
+                step(newer, kind, 6, luck);
+                check(kind, () -> older.scope.update(tx -> shuffle(tx, kind, luck)));
+            } catch (RuntimeException | AssertionError e) {
+                throw new AssertionError("seed " + seed + ", exchange " + step + ": " + e + story, e);
+            }
+        }
+    }
+
+    private void shuffle(TypedTransaction tx, int kind, long luck) {
+        beginAttempt(luck);
+        List<Cell> some = new ArrayList<>();
+        for (int key = 0; key < KEYS; key++)
+            for (Home home : List.of(Home.MAP, Home.LIST))
+                if (cells.containsKey(new Cell(home, kind, key)) && random.nextInt(4) > 0)
+                    some.add(new Cell(home, kind, key));
+        List<Object> records = new ArrayList<>();
+        for (Cell cell : some) records.add(requireNonNull(new Call(older, tx, cell).get()));
+        Collections.shuffle(records, random);
+        if (!records.isEmpty() && random.nextInt(4) == 0) records.set(0, records.getLast());
+        for (int at = 0; at < some.size() && !model.mustRefuse; at++)
+            new Call(older, tx, some.get(at)).store(records.get(at));
+        model.endAttempt();
+    }
+
     /** @param calls how many a transaction makes, or 0 for one call in a scope */
     private void step(VersionedProgram program, int kind, int calls, long luck) {
+        if (calls > 0) check(kind, () -> program.scope.update(tx -> attempt(program, tx, kind, calls, luck)));
+        else check(kind, () -> attempt(program, program.scope, kind, 1, luck));
+    }
+
+    private void check(int kind, Runnable step) {
         try {
-            if (calls == 0) attempt(program, program.scope, kind, 1, luck);
-            else program.scope.update(tx -> attempt(program, tx, kind, calls, luck));
+            step.run();
             assertFalse(model.mustRefuse, "it should have been refused");
+            if (model.exchanges.overwritesAny()) overwritesStored++;
             committed = cells;
             values.committed();
-            model.places.commit();
         } catch (WrongTypeException refusal) {
             if (!model.mayRefuse) throw refusal;
+            if (model.exchanges.overwritesAny()) overwritesRefused++;
             cells = committed;
-            model.places.beginAttempt();
             refusals++;
         }
         for (Home home : List.of(Home.MAP, Home.LIST)) new Call(newer, newer.scope, new Cell(home, kind, 0)).scan();
     }
 
-    private void attempt(VersionedProgram program, Context context, int kind, int calls, long luck) {
+    private void beginAttempt(long luck) {
         random.setSeed(luck);
         cells = new HashMap<>(committed);
-        model.mayRefuse = false;
-        model.mustRefuse = false;
+        model.beginAttempt();
         story.setLength(0);
         received.clear();
         values.beginAttempt();
-        model.places.beginAttempt();
+    }
+
+    private void attempt(VersionedProgram program, Context context, int kind, int calls, long luck) {
+        beginAttempt(luck);
         Cell cell = anyCell(kind);
-        for (int i = 0; i < calls && !model.mustRefuse; i++) {
-            if (random.nextBoolean()) cell = anyCell(kind);
-            new Call(program, context, cell).any();
+        try {
+            for (int i = 0; i < calls && !model.mustRefuse; i++) {
+                if (random.nextBoolean()) cell = anyCell(kind);
+                new Call(program, context, cell).any();
+            }
+        } catch (WrongTypeException refusal) {
+            // A call in a scope is a whole attempt.
+            if (context instanceof TypedScope) model.endAttempt();
+            throw refusal;
         }
+        model.endAttempt();
     }
 
     private Cell anyCell(int kind) {
@@ -191,24 +242,30 @@ final class TwoVersionsRun implements AutoCloseable {
             if (cell.home == Home.CHANNEL) useChannel();
             else if (choice < 1) remove();
             else if (choice < 2) scan();
-            else if (choice < 5) read(stored, () -> isMap ? map.get(context, cell.key) : list.get(context, cell.key));
+            else if (choice < 5) get();
             else if (choice < 7) storeObject();
             else if (choice < 10 && isMap) put();
             else if (choice < 12) update();
             else useField(requireNonNull(stored));
         }
 
-        private @Nullable Object read(@Nullable Stored source, Supplier<@Nullable Object> call) {
-            return read(cell, source, call);
+        @Nullable
+        Object get() {
+            return read(stored, () -> isMap ? map.get(context, cell.key) : list.get(context, cell.key));
         }
 
-        private @Nullable Object read(Cell at, @Nullable Stored source, Supplier<@Nullable Object> call) {
+        void store(Object record) {
+            story.append("\n  stores %s in %s, which has %s".formatted(record, cell, stored));
+            cells.put(cell, model.newObject(record, type, stored));
+            if (isMap) map.put(context, cell.key, record);
+            else list.update(context, cell.key, was -> record);
+        }
+
+        private @Nullable Object read(@Nullable Stored source, Supplier<@Nullable Object> call) {
             if (!isReadable(source, type)) model.expectRefusal();
             Object value = call.get();
             assertEquals(view(source, type), value);
-            model.places.beginRead();
-            // A message is nowhere that a record can be put back.
-            model.noteRead(value, source, List.of(isMap || at.home == Home.LIST ? at : new Object()), values::noteRead);
+            model.noteRead(value, source, false, values::noteRead);
             return value;
         }
 
@@ -220,7 +277,7 @@ final class TwoVersionsRun implements AutoCloseable {
         private Record next(@Nullable Object like, @Nullable Stored replaced) {
             Object record = values.record(type, like, false);
             story.append("\n  stores ").append(record);
-            cells.put(cell, model.newObject(record, type, replaced, List.of(cell)));
+            cells.put(cell, model.newObject(record, type, replaced));
             // An index keeps the type of keys that it was built with.
             if (isMap
                     && !isNewerFirst
@@ -229,30 +286,18 @@ final class TwoVersionsRun implements AutoCloseable {
             return (Record) record;
         }
 
-        private Record nextInEntry(@Nullable Object like) {
-            Record record = next(like, stored);
-            if (stored == null) model.places.noteReplaced(List.of(cell), record);
-            return record;
-        }
-
-        private Record nextApart() {
-            model.places.noteReplaced(List.of(cell), null);
-            return next(guess(), null);
-        }
-
         private Handle<Object> handle() {
             return requireNonNull(isMap ? map.handle(context, cell.key) : list.handle(context, cell.key));
         }
 
         private void remove() {
             cells.remove(cell);
-            model.places.noteReplaced(List.of(cell), null);
             if (isMap) map.remove(context, cell.key);
             else list.set(context, cell.key, null);
         }
 
         private void put() {
-            Object record = nextInEntry(guess());
+            Object record = next(guess(), stored);
             switch (random.nextInt(context instanceof TypedScope ? 4 : 3)) {
                 case 0 -> map.put(context, cell.key, record);
                 case 1 -> heap.await(map.putAsync(context, cell.key, record));
@@ -263,14 +308,15 @@ final class TwoVersionsRun implements AutoCloseable {
 
         private void update() {
             if (!isReadable(stored, type)) model.expectRefusal();
-            if (isMap) map.update(context, cell.key, was -> nextInEntry(read(stored, () -> was)));
-            else list.update(context, cell.key, was -> nextInEntry(read(stored, () -> was)));
+            if (isMap) map.update(context, cell.key, was -> next(read(stored, () -> was), stored));
+            else list.update(context, cell.key, was -> next(read(stored, () -> was), stored));
         }
 
         private void storeObject() {
             Handle<?> made;
-            if (!(context instanceof TypedTransaction tx)) made = program.scope.allocate(Record.class, nextApart());
-            else if (stored == null || random.nextBoolean()) made = tx.create(nextApart());
+            if (!(context instanceof TypedTransaction tx))
+                made = program.scope.allocate(Record.class, next(guess(), null));
+            else if (stored == null || random.nextBoolean()) made = tx.create(next(guess(), null));
             else made = tx.createInPlaceOf(handle(), next(guess(), stored));
             if (isMap) map.put(context, cell.key, made.as(type));
             else list.set(context, cell.key, made.as(type));
@@ -289,18 +335,12 @@ final class TwoVersionsRun implements AutoCloseable {
                 if (!isReadable) model.expectRefusal();
                 Object read = tx.get(handle(), field);
                 assertEquals(like, read);
-                model.places.beginRead();
-                model.noteRead(read, old, List.of(cell, part.getName()), values::noteRead);
+                model.noteRead(read, old, true, values::noteRead);
                 like = read;
             }
             Object value = values.value(part.getGenericType(), like);
             story.append("\n  sets %s to %s".formatted(field, value));
-            cells.put(
-                    cell,
-                    object.with(
-                            part.getName(),
-                            model.write(value, part.getGenericType(), old, List.of(cell, part.getName()))));
-            model.places.noteIfEmpty(List.of(cell, part.getName()), value);
+            cells.put(cell, object.with(part.getName(), model.write(value, part.getGenericType(), old)));
             if (isMap && random.nextBoolean()) map.set(context, cell.key, field, value);
             else if (context instanceof TypedTransaction tx) tx.set(handle(), field, value);
             else program.scope.set(handle(), field, value);
@@ -336,7 +376,7 @@ final class TwoVersionsRun implements AutoCloseable {
                     isMap ? map.stream(context) : list.stream(context);
             entries.forEach(entry -> found.put(entry.key().intValue(), entry.value()));
             assertEquals(expected.keySet(), found.keySet());
-            found.forEach((key, value) -> read(new Cell(cell.home, cell.kind, key), expected.get(key), () -> value));
+            found.forEach((key, value) -> read(expected.get(key), () -> value));
             if (isMap && program.isIndexed(cell.kind)) for (var search : program.searches) compare(search, found);
         }
 

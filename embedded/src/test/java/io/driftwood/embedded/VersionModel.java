@@ -1,8 +1,5 @@
 package io.driftwood.embedded;
 
-import static io.driftwood.embedded.ModelPlaces.NOWHERE;
-import static io.driftwood.embedded.ModelPlaces.inside;
-
 import io.driftwood.client.typed.Declaration;
 import io.driftwood.client.typed.HeapName;
 import java.lang.reflect.ParameterizedType;
@@ -42,16 +39,28 @@ final class VersionModel {
     static final class Unreadable extends RuntimeException {}
 
     private final IdentityHashMap<Object, Stored> readFrom = new IdentityHashMap<>();
-    final ModelPlaces places = new ModelPlaces();
-    private final boolean isNewerFirst;
 
     /** Of the calls since these were cleared. The manual does not say whether a zero or a number's last digits are worth a refusal. */
     boolean mayRefuse;
 
     boolean mustRefuse;
 
+    final ModelExchanges exchanges;
+    private int readDepth;
+
     VersionModel(boolean isNewerFirst) {
-        this.isNewerFirst = isNewerFirst;
+        exchanges = new ModelExchanges(isNewerFirst);
+    }
+
+    void beginAttempt() {
+        mayRefuse = false;
+        mustRefuse = false;
+        exchanges.beginAttempt();
+    }
+
+    /** The attempt has made all its calls. */
+    void endAttempt() {
+        if (!exchanges.onlyChangedPlaces()) expectRefusal();
     }
 
     void expectRefusal() {
@@ -107,176 +116,103 @@ final class VersionModel {
         }
     }
 
-    private static boolean readsAs(@Nullable Object stored, Type type, @Nullable Object value) {
+    static boolean readsAs(@Nullable Object stored, Type type, @Nullable Object value) {
         return isReadable(stored, type) && Objects.equals(view(stored, type), value);
     }
 
-    /**
-     * Notes where each record of a value was read from, and shows it with whether it is nested.
-     *
-     * @param at see {@link ModelPlaces}
-     */
-    void noteRead(@Nullable Object value, @Nullable Object stored, List<?> at, BiConsumer<Object, Boolean> each) {
-        if (value instanceof Optional<?> optional) noteRead(optional.orElse(null), stored, at, each);
+    /** Notes where each record of a value was read from, and shows it with whether it is nested. */
+    void noteRead(@Nullable Object value, @Nullable Object stored, boolean isNested, BiConsumer<Object, Boolean> each) {
+        if (value instanceof Optional<?> optional) noteRead(optional.orElse(null), stored, true, each);
         if (value instanceof Map<?, ?> map && stored instanceof Map<?, ?> from)
-            map.forEach((key, element) -> noteRead(element, from.get(key), inside(at, key), each));
+            map.forEach((key, element) -> noteRead(element, from.get(key), true, each));
         if (value instanceof Collection<?> all && stored instanceof List<?> from)
             for (Object element : all)
                 for (Object source : from)
                     if (element instanceof Record && readsAs(source, element.getClass(), element))
-                        noteRead(element, source, inside(at, element), each);
+                        noteRead(element, source, true, each);
         if (value instanceof Record && stored instanceof Stored from) {
-            boolean isNested = at.size() != 1;
             readFrom.put(value, from);
-            if (isNested
-                    ? hasMore(from, value.getClass())
-                    : isLonger(from, value.getClass()) || hasMoreInside(from, value.getClass()))
-                places.noteRead(value, at);
             each.accept(value, isNested);
-            for (RecordComponent part : value.getClass().getRecordComponents()) {
-                String name = Declaration.nameOf(part);
-                noteRead(componentOf(part, value), from.components.get(name), inside(at, name), each);
-            }
+            for (RecordComponent part : value.getClass().getRecordComponents())
+                noteRead(componentOf(part, value), from.components.get(Declaration.nameOf(part)), true, each);
         }
     }
 
-    /** Whether an object has fields that the record lacks, even empty ones. */
-    private boolean isLonger(Stored object, Class<?> record) {
-        boolean hasGrown =
-                record.getEnclosingClass() == TwoVersions.Old.class && record != TwoVersions.Old.Sailed.class;
-        return hasGrown && (isNewerFirst || !unknownIn(object, record).isEmpty());
-    }
-
-    /** Whether a nested value has anything that the program's type has no place for. */
-    private static boolean hasMore(@Nullable Object stored, Type type) {
-        if (stored == null) return false;
-        if (rawOf(type) == Optional.class) return hasMore(stored, contentOf(type));
-        if (stored instanceof Map<?, ?> map) return hasMore(new ArrayList<>(map.values()), type);
-        if (stored instanceof List<?> all) return all.stream().anyMatch(each -> hasMore(each, contentOf(type)));
-        if (stored instanceof Double number) return type == float.class && (double) number.floatValue() != number;
-        if (!(stored instanceof Stored record)) return false;
-        return recordOf(rawOf(type), record)
-                .map(known -> !unknownIn(record, known).isEmpty() || hasMoreInside(record, known))
-                .orElse(true);
-    }
-
-    private static boolean hasMoreInside(Stored stored, Class<?> record) {
-        return Stream.of(record.getRecordComponents())
-                .anyMatch(part -> hasMore(stored.components.get(Declaration.nameOf(part)), part.getGenericType()));
-    }
-
     /** A new object or message, perhaps in the place of an old one. */
-    Stored newObject(Object record, Class<?> type, @Nullable Stored old, List<?> at) {
-        ModelPlaces.Way way = old == null ? ModelPlaces.Way.MOVED : places.wayOf(record, at);
-        Stored made = writeRecord(record, type, old, old == null ? NOWHERE : at, way);
-        if (old != null && (way == ModelPlaces.Way.PUT_BACK ? old.type.equals(made.type) : !places.knows(record)))
-            for (RecordComponent part : record.getClass().getRecordComponents())
-                places.noteIfEmpty(inside(at, Declaration.nameOf(part)), componentOf(part, record));
+    Stored newObject(Object record, Class<?> type, @Nullable Stored old) {
+        Stored made = writeRecord(record, type, old, true);
         Map<String, @Nullable Object> unknown = unknownIn(made, record.getClass());
         if (unknown.containsKey(TwoVersions.RETIRED)) return made.with(TwoVersions.RETIRED, 0L);
-        // Added fields that are all empty are left out, unless the object is made over the old one.
-        boolean isOverOld = old != null
-                && old.type.equals(made.type)
-                && !readFrom.containsKey(record)
-                && hasMoreInside(old, record.getClass());
-        boolean areEmpty = unknown.entrySet().stream()
-                .allMatch(each -> each.getKey().equals("note") ? "".equals(each.getValue()) : isEmpty(each.getValue()));
-        if (areEmpty && !isOverOld) made.components.keySet().removeAll(unknown.keySet());
+        // Added fields that are all empty are left out, but for those that the old object had.
+        if (unknown.entrySet().stream().allMatch(each -> Objects.equals(each.getValue(), emptyOf(each.getKey()))))
+            made.components.keySet().removeAll(unknown.keySet());
+        if (old != null && old.type.equals(made.type))
+            for (String name : unknownIn(old, record.getClass()).keySet())
+                if (!made.components.containsKey(name)) made.components.put(name, emptyOf(name));
         return made;
+    }
+
+    /** Of a component that the newer program has added. */
+    static @Nullable Object emptyOf(String component) {
+        return switch (component) {
+            case "owes", TwoVersions.RETIRED -> 0L;
+            case "note" -> "";
+            case "marks" -> List.of();
+            default -> null;
+        };
     }
 
     /** What is stored once a value has replaced another. No two elements of a collection of records may look alike. */
     @Nullable
-    Object write(@Nullable Object value, Type type, @Nullable Object old, List<?> at) {
-        if (value instanceof Optional<?> optional) return write(optional.orElse(null), contentOf(type), old, at);
-        if (value instanceof Record) return writeRecord(value, rawOf(type), (Stored) old, at, places.wayOf(value, at));
+    Object write(@Nullable Object value, Type type, @Nullable Object old) {
+        if (value instanceof Optional<?> optional) return write(optional.orElse(null), contentOf(type), old);
+        if (value instanceof Record) return writeRecord(value, rawOf(type), (Stored) old, false);
         if (value instanceof Collection<?> all)
-            return writeElements(all, contentOf(type), old == null ? List.of() : (List<?>) old, at);
+            return writeElements(all, contentOf(type), old == null ? List.of() : (List<?>) old);
         if (value instanceof Map<?, ?> map)
-            return writeEntries(map, contentOf(type), old == null ? Map.of() : (Map<?, ?>) old, at);
+            return writeEntries(map, contentOf(type), old == null ? Map.of() : (Map<?, ?>) old);
         if (value instanceof Float number) return readsAs(old, type, number) ? old : (Object) number.doubleValue();
         if (value instanceof Integer number) return number.longValue();
         return value instanceof Enum<?> constant ? nameOf(constant) : value;
     }
 
-    private Stored writeRecord(
-            Object record, Class<?> type, @Nullable Stored replaced, List<?> at, ModelPlaces.Way way) {
+    private Stored writeRecord(Object record, Class<?> type, @Nullable Stored replaced, boolean isObject) {
         String name = Declaration.nameOf(record.getClass());
         Stored old = replaced != null && replaced.type.equals(name) ? replaced : new Stored(name, Map.of());
         if (old != replaced) refuseToLose(replaced, type);
         Stored source = readFrom.get(record);
-        List<?> within = at;
         if (source != null) {
-            if (old == replaced || at.size() > 1) refuseStale(record, old, at, way);
+            boolean isOutermost = readDepth++ == 0;
+            if (isOutermost && old == replaced && !exchanges.replace(old, source, record.getClass(), isObject))
+                expectRefusal();
             refuseToWipe(old, source, type);
             old = source;
-            within = NOWHERE;
         }
         Map<String, @Nullable Object> components = unknownIn(old, record.getClass());
         if (!readsAs(old, type, record)) components.remove(TwoVersions.RETIRED);
         for (RecordComponent part : record.getClass().getRecordComponents()) {
             String inHeap = Declaration.nameOf(part);
-            components.put(
-                    inHeap,
-                    write(
-                            componentOf(part, record),
-                            part.getGenericType(),
-                            old.components.get(inHeap),
-                            inside(within, inHeap)));
+            components.put(inHeap, write(componentOf(part, record), part.getGenericType(), old.components.get(inHeap)));
         }
+        if (source != null) readDepth--;
         return new Stored(name, components);
     }
 
-    /** A record that is put back must not undo a change to what it has no place for. */
-    private void refuseStale(Object record, @Nullable Stored stored, List<?> at, ModelPlaces.Way way) {
-        Stored source = readFrom.get(record);
-        if (source == null || way == ModelPlaces.Way.MOVED) return;
-        Class<?> type = record.getClass();
-        Stored old = stored != null && stored.type.equals(source.type) ? stored : source;
-        mayRefuse |= !old.equals(source) && (way == ModelPlaces.Way.PUT_BACK || readsAs(old, type, record));
-        if (way == ModelPlaces.Way.UNSURE) return;
-        unknownIn(old, type).forEach((name, value) -> {
-            Object carried = source.components.get(name);
-            boolean differs = !Objects.equals(value, carried) && !(isEmpty(value) && isEmpty(carried));
-            if (differs && !name.equals(TwoVersions.RETIRED)) expectRefusal();
-        });
-        for (RecordComponent part : type.getRecordComponents()) {
-            String name = Declaration.nameOf(part);
-            refuseStaleIn(componentOf(part, record), old.components.get(name), inside(at, name));
-        }
-    }
-
-    private void refuseStaleIn(@Nullable Object value, @Nullable Object stored, List<?> at) {
-        if (value instanceof Optional<?> optional) refuseStaleIn(optional.orElse(null), stored, at);
-        if (value instanceof Record) refuseStale(value, (Stored) stored, at, places.wayOf(value, at));
-        if (value instanceof Map<?, ?> map)
-            map.forEach((key, each) ->
-                    refuseStaleIn(each, stored instanceof Map<?, ?> old ? old.get(key) : null, inside(at, key)));
-        if (!(value instanceof Collection<?> all)) return;
-        for (Object element : all) {
-            if (!(element instanceof Record)) continue;
-            Object alike = null;
-            if (stored instanceof List<?> old)
-                for (Object each : old) if (readsAs(each, element.getClass(), element)) alike = each;
-            refuseStaleIn(element, alike, inside(at, element));
-        }
-    }
-
-    private List<?> writeElements(Collection<?> elements, Type type, List<?> old, List<?> at) {
+    private List<?> writeElements(Collection<?> elements, Type type, List<?> old) {
         List<@Nullable Object> dropped = new ArrayList<>(old);
         List<@Nullable Object> stored = new ArrayList<>();
         for (Object element : elements) {
             int same = 0;
             while (same < dropped.size() && !readsAs(dropped.get(same), type, element)) same++;
-            stored.add(write(element, type, same < dropped.size() ? dropped.remove(same) : null, inside(at, element)));
+            stored.add(write(element, type, same < dropped.size() ? dropped.remove(same) : null));
         }
         if (stored.size() > old.size() - dropped.size()) for (Object each : dropped) refuseToLose(each, type);
         return stored;
     }
 
-    private Map<?, ?> writeEntries(Map<?, ?> entries, Type type, Map<?, ?> old, List<?> at) {
+    private Map<?, ?> writeEntries(Map<?, ?> entries, Type type, Map<?, ?> old) {
         Map<Object, @Nullable Object> stored = new LinkedHashMap<>();
-        entries.forEach((key, value) -> stored.put(key, write(value, type, old.get(key), inside(at, key))));
+        entries.forEach((key, value) -> stored.put(key, write(value, type, old.get(key))));
         if (!old.keySet().containsAll(stored.keySet()))
             for (Object key : old.keySet()) if (!stored.containsKey(key)) refuseToLose(old.get(key), type);
         return stored;
@@ -290,8 +226,8 @@ final class VersionModel {
         else if (type == float.class) mayRefuse |= readsAs(replaced, type, view(read, type));
         else if (read instanceof List || read instanceof Map) {
             Object value = view(read, type);
-            noteRead(value, read, NOWHERE, (record, isNested) -> {});
-            write(value, type, replaced, NOWHERE);
+            noteRead(value, read, true, (record, isNested) -> {});
+            write(value, type, replaced);
         }
     }
 
@@ -337,13 +273,13 @@ final class VersionModel {
             refuseToLose(record.components.get(Declaration.nameOf(part)), part.getGenericType());
     }
 
-    private static Map<String, @Nullable Object> unknownIn(Stored stored, Class<?> record) {
+    static Map<String, @Nullable Object> unknownIn(Stored stored, Class<?> record) {
         Map<String, @Nullable Object> unknown = new HashMap<>(stored.components);
         for (RecordComponent part : record.getRecordComponents()) unknown.remove(Declaration.nameOf(part));
         return unknown;
     }
 
-    private static Optional<Class<?>> recordOf(Class<?> type, Stored stored) {
+    static Optional<Class<?>> recordOf(Class<?> type, Stored stored) {
         return recordsOf(type).stream()
                 .filter(each -> Declaration.nameOf(each).equals(stored.type))
                 .findAny();

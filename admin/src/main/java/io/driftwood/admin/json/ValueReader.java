@@ -38,8 +38,7 @@ public record ValueReader(KnownTypes known, boolean isWidened, boolean marksByte
 
     private static final String CARRIED = "@carried";
     private static final String PUT_BACK = "@putBack";
-    private static final String READ_AS = "@readAs";
-    private static final Set<String> MARKS = Set.of(Json.TYPE, KNOWS, CARRIED, PUT_BACK, READ_AS);
+    private static final Set<String> MARKS = Set.of(Json.TYPE, KNOWS, CARRIED, PUT_BACK);
 
     private static final int MAX_SHOWN_CHARS = 60;
 
@@ -157,23 +156,9 @@ public record ValueReader(KnownTypes known, boolean isWidened, boolean marksByte
             if (!(json instanceof Map<?, ?> members)) throw Mistake.expected("an object", json);
             Declared record = members.containsKey(Json.TYPE) ? named(place, members.get(Json.TYPE)) : only(place);
             if (++depth > MAX_DEPTH) throw new Mistake(Limit.VALUE_DEPTH.reached(), false);
-            Set<String> carried = carriedIn(members);
-            List<@Nullable Object> values = valuesIn(record, members, carried);
-            var naming = new Naming(
-                    members.containsKey(Json.TYPE),
-                    knownIn(members.get(KNOWS)),
-                    carried,
-                    members.containsKey(PUT_BACK),
-                    members.get(READ_AS) instanceof Map<?, ?> asRead
-                            ? valuesIn(record, asRead, asRead.keySet())
-                            : null);
-            depth--;
-            return new PlainRecord(types, record, naming, values);
-        }
-
-        private List<@Nullable Object> valuesIn(Declared record, Map<?, ?> members, Set<?> carried) {
             List<@Nullable Object> values =
                     new ArrayList<>(Collections.nCopies(record.types().size(), PlainRecord.LEFT_OUT));
+            Set<String> carried = carriedIn(members);
             boolean isAllCarried = isCarried;
             members.forEach((name, member) -> {
                 if (MARKS.contains(name)) return;
@@ -186,7 +171,15 @@ public record ValueReader(KnownTypes known, boolean isWidened, boolean marksByte
                 values.set(at, within(name, record.types().get(at), member));
             });
             isCarried = isAllCarried;
-            return values;
+            depth--;
+            var naming =
+                    new Naming(members.containsKey(Json.TYPE), knownIn(members.get(KNOWS)), carried, returnIn(members));
+            return new PlainRecord(types, record, naming, values);
+        }
+
+        private Naming.Return returnIn(Map<?, ?> members) {
+            if (!members.containsKey(PUT_BACK)) return Naming.Return.NONE;
+            return "unchanged".equals(members.get(PUT_BACK)) ? Naming.Return.UNCHANGED : Naming.Return.CHANGED;
         }
 
         private Set<String> carriedIn(Map<?, ?> members) {

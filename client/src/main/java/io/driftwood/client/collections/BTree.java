@@ -10,7 +10,6 @@ import io.driftwood.client.ReadPath;
 import io.driftwood.client.Ref;
 import io.driftwood.client.RefusedException;
 import io.driftwood.client.collections.BranchCache.Route;
-import io.driftwood.client.typed.EntryName;
 import io.driftwood.client.typed.Schema;
 import io.driftwood.client.typed.TypedScope;
 import java.util.List;
@@ -66,10 +65,6 @@ final class BTree implements AutoCloseable {
     /** What it has for a key that a {@link KeyCodec} has encoded. */
     byte[] keyFor(byte[] encoded) {
         return spread.inTree(encoded, root);
-    }
-
-    EntryName entryAt(byte[] key) {
-        return EntryName.inMap(root, key);
     }
 
     /** What an index has at a key that has gone, and can't be taken out yet (B6, B8). No entry has this for its value. */

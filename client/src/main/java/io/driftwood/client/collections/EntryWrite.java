@@ -3,7 +3,6 @@ package io.driftwood.client.collections;
 import io.driftwood.client.Draft;
 import io.driftwood.client.Lookup;
 import io.driftwood.client.Ref;
-import io.driftwood.client.typed.Context;
 import io.driftwood.client.typed.Handle;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -52,12 +51,6 @@ record EntryWrite<V>(
         boolean isRemoval() {
             return record == null && handle == null;
         }
-    }
-
-    /** A record that has replaced a value has been noted when it was merged with that. */
-    void noteDone(Context context, BTree tree, @Nullable Ref old) {
-        if (old == null || (value.record == null && !Objects.equals(old, Handle.refOf(value.handle))))
-            context.noteReplaced(tree.root, tree.entryAt(key), value.record != null ? value.record : value.handle);
     }
 
     /** Whether a record may take the place of a value, and so must keep what it does not know of that. */

@@ -13,7 +13,6 @@ import io.driftwood.client.ReadPath;
 import io.driftwood.client.Ref;
 import io.driftwood.client.View;
 import io.driftwood.client.typed.Context;
-import io.driftwood.client.typed.EntryName;
 import io.driftwood.client.typed.Fetch;
 import io.driftwood.client.typed.Handle;
 import io.driftwood.client.typed.Schema;
@@ -136,14 +135,10 @@ public final class HeapList<T> implements AutoCloseable {
     private @Nullable Handle<T> handleAt(Context context, long index) {
         Ref page = pageOf(context, index);
         if (page == null) return null;
-        Ref element;
-        if (context instanceof TypedScope scope) {
-            element = scope.raw().getRef(page, offset(index));
-        } else {
-            View found = heap.await(((TypedTransaction) context).raw().followAsync(page, offset(index), ReadPath.NONE));
-            element = found == null ? null : found.ref();
-        }
-        return element == null ? null : Handle.inEntry(type, element, EntryName.inPage(page, offset(index)));
+        if (context instanceof TypedScope scope)
+            return Handle.ofNullable(type, scope.raw().getRef(page, offset(index)));
+        View found = heap.await(((TypedTransaction) context).raw().followAsync(page, offset(index), ReadPath.NONE));
+        return found == null ? null : Handle.of(type, found.ref());
     }
 
     /** Reads an element and what it leads to. Whatever is {@link #pageNear near its page} comes in one request. */
@@ -175,8 +170,7 @@ public final class HeapList<T> implements AutoCloseable {
         TypedScope scope = (TypedScope) context;
         return scope.raw().async().follow(page, offset(index), fetch.path(type)).thenCompose(view -> {
             if (view == null) return CompletableFuture.completedFuture(null);
-            if (!view.mayHaveChangedSinceFound())
-                return scope.snapshotAsync(view, type, EntryName.inPage(page, offset(index)));
+            if (!view.mayHaveChangedSinceFound()) return scope.snapshotAsync(view, type);
             // Between the two reads a transaction may have taken it out and changed it. Looking again proves nothing
             // (X8).
             return scope.transactAsync(tx -> tx.followAsync(page, offset(index), type, fetch));
@@ -199,21 +193,12 @@ public final class HeapList<T> implements AutoCloseable {
     private void setAt(Context context, long index, @Nullable Handle<T> element) {
         if (pageOf(context, index) == null && element == null) return;
         Ref page = pages(context).make(context, pageNumber(index));
-        if (context instanceof TypedScope scope) {
-            scope.raw().setRef(page, offset(index), Handle.refOf(element));
-            noteSet(scope, page, offset(index), element);
-        } else {
-            Parts.transact(context, tx -> setIn(tx, page, offset(index), element));
-        }
-    }
-
-    private static void noteSet(Context context, Ref page, int field, @Nullable Object element) {
-        context.noteReplaced(page, EntryName.inPage(page, field), element);
+        if (context instanceof TypedScope scope) scope.raw().setRef(page, offset(index), Handle.refOf(element));
+        else Parts.transact(context, tx -> setIn(tx, page, offset(index), element));
     }
 
     private boolean setIn(TypedTransaction tx, Ref page, int field, @Nullable Handle<T> element) {
         tx.raw().setRef(page, field, Handle.refOf(element));
-        noteSet(tx, page, field, element);
         return true;
     }
 
@@ -229,14 +214,11 @@ public final class HeapList<T> implements AutoCloseable {
                 set(tx, index, null);
                 return null;
             }
-            Ref page = pages(tx).make(tx, pageNumber(index));
-            EntryName found = EntryName.inPage(page, offset(index));
-            EntryName entry = found == null ? null : found.forCopy();
             Draft draft = old == null
                     ? schema.encode(next)
-                    : tx.encodeInPlaceOf(heap.await(tx.raw().recall(old.handle().ref())), entry, next);
-            set(tx, index, Handle.inEntry(type, tx.raw().create(Place.near(page), draft), entry));
-            if (old == null) noteSet(tx, page, offset(index), next);
+                    : tx.encodeInPlaceOf(heap.await(tx.raw().recall(old.handle().ref())), next);
+            Place place = Place.near(pages(tx).make(tx, pageNumber(index)));
+            set(tx, index, Handle.of(type, tx.raw().create(place, draft)));
             return next;
         });
     }
@@ -253,10 +235,7 @@ public final class HeapList<T> implements AutoCloseable {
             // A page that has not been made holds only nulls, and is made only to store something.
             if (pageOf(scope, index) == null && (expected != null || element == null)) return expected == null;
             Ref page = pages(scope).make(scope, pageNumber(index));
-            boolean isSet =
-                    scope.raw().compareAndSetRef(page, offset(index), Handle.refOf(expected), Handle.refOf(element));
-            if (isSet) noteSet(scope, page, offset(index), element);
-            return isSet;
+            return scope.raw().compareAndSetRef(page, offset(index), Handle.refOf(expected), Handle.refOf(element));
         }
         return Parts.transact(
                 context,
@@ -302,11 +281,8 @@ public final class HeapList<T> implements AutoCloseable {
         List<Ref> pages = IntStream.rangeClosed(pageNumber(from), pageNumber(from + held.size() - 1))
                 .mapToObj(number -> pages(tx).make(tx, number))
                 .toList();
-        for (int i = 0; i < held.size(); i++) {
-            Ref page = pages.get(pageNumber(from + i) - pageNumber(from));
-            tx.raw().setRef(page, offset(from + i), held.get(i));
-            noteSet(tx, page, offset(from + i), elements.get(i));
-        }
+        for (int i = 0; i < held.size(); i++)
+            tx.raw().setRef(pages.get(pageNumber(from + i) - pageNumber(from)), offset(from + i), held.get(i));
         return true;
     }
 
@@ -316,7 +292,6 @@ public final class HeapList<T> implements AutoCloseable {
         for (int i = 0; i < elements.size(); i++)
             batch.setRef(page, offset(from) + i, elements.get(i).ref());
         batch.commit();
-        for (int i = 0; i < elements.size(); i++) noteSet(scope, page, offset(from) + i, elements.get(i));
     }
 
     private static OutcomeUnknownException late(

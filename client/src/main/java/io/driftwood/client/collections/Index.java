@@ -124,10 +124,6 @@ public final class Index<V, I> {
         return Arrays.copyOfRange(treeKey, inMapAt(treeKey), treeKey.length - Short.BYTES);
     }
 
-    static byte[] inMap(byte[] treeKey) {
-        return Arrays.copyOfRange(treeKey, inMapAt(treeKey), treeKey.length - Short.BYTES);
-    }
-
     /** Where the key in the map begins. */
     static int inMapAt(byte[] treeKey) {
         int end = treeKey.length - Short.BYTES;

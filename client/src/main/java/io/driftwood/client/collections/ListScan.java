@@ -4,7 +4,6 @@ import io.driftwood.client.Driftwood;
 import io.driftwood.client.ReadPath;
 import io.driftwood.client.Ref;
 import io.driftwood.client.View;
-import io.driftwood.client.typed.EntryName;
 import io.driftwood.client.typed.Fetch;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -41,8 +40,7 @@ final class ListScan<T> implements AutoCloseable {
     private record Pending(Source source, long first, CompletableFuture<Source.Page> page) {}
 
     /** @param value gives null if the element has become so since its page was read */
-    private record Element(
-            Source source, long index, @Nullable EntryName name, CompletableFuture<@Nullable View> value) {}
+    private record Element(Source source, long index, CompletableFuture<@Nullable View> value) {}
 
     /** @param sources gives one for each page, which is released when the scan has left that page */
     ListScan(Driftwood heap, ListPages pages, Class<T> type, long size, Supplier<Source> sources) {
@@ -60,7 +58,7 @@ final class ListScan<T> implements AutoCloseable {
 
     private @Nullable HeapEntry<Long, T> await(Element element) {
         View value = heap.await(element.value);
-        return value == null ? null : element.source.entry(element.index, element.name, value, type);
+        return value == null ? null : element.source.entry(element.index, value, type);
     }
 
     private @Nullable List<Element> nextElements() {
@@ -87,12 +85,14 @@ final class ListScan<T> implements AutoCloseable {
     }
 
     private Element element(Source source, Source.Page read, int at, long index) {
-        Ref table = read.view().ref();
         return new Element(
                 source,
                 index,
-                EntryName.inPage(table, at),
-                source.currentValue(read, at, valuePath, tx -> tx.raw().followAsync(table, at, valuePath)));
+                source.currentValue(
+                        read,
+                        at,
+                        valuePath,
+                        tx -> tx.raw().followAsync(read.view().ref(), at, valuePath)));
     }
 
     private void ask() {

@@ -99,7 +99,7 @@ final class MapComparison<K, V> {
             View next = each.after == null ? null : after.scan.tree.await(each.after);
             if (old != null && next != null && areEqual(old, next)) continue;
             K key = after.map.codec().read(each.key, after.map.keyAt());
-            action.accept(new MapChange<>(key, before.decode(each.key, old), after.decode(each.key, next)));
+            action.accept(new MapChange<>(key, before.decode(old), after.decode(next)));
         }
         batch.clear();
         before.letGoOfValues();
@@ -176,10 +176,8 @@ final class MapComparison<K, V> {
         }
 
         @Nullable
-        V decode(byte[] at, @Nullable View value) {
-            return value == null
-                    ? null
-                    : values.snapshot(value, map.type(), scan.tree.entryAt(at)).value();
+        V decode(@Nullable View value) {
+            return value == null ? null : values.snapshot(value, map.type()).value();
         }
 
         View read(Ref object, ReadPath path) {

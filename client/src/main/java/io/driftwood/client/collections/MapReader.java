@@ -15,7 +15,6 @@ import io.driftwood.client.typed.TypedTransaction;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the entries of a map by their keys. */
@@ -60,15 +59,15 @@ final class MapReader<V> {
 
     CompletableFuture<@Nullable Snapshot<V>> read(Pace pace, Context context, byte[] key, ReadPath path) {
         return pace.after(view(context, key, path))
-                .<@Nullable Snapshot<V>>thenCompose(value -> decode(pace, context, key, value));
+                .<@Nullable Snapshot<V>>thenCompose(value -> decode(pace, context, value));
     }
 
     /** Gives a value or null for each key. */
     CompletableFuture<List<@Nullable Snapshot<V>>> readAll(
             Pace pace, Context context, List<byte[]> keys, ReadPath path) {
         return pace.after(Parts.<@Nullable View>all(keys.stream().map(key -> view(context, key, path))))
-                .thenCompose(values -> Parts.<@Nullable Snapshot<V>>all(IntStream.range(0, keys.size())
-                        .mapToObj(at -> decode(pace, context, keys.get(at), values.get(at)))));
+                .thenCompose(values ->
+                        Parts.<@Nullable Snapshot<V>>all(values.stream().map(value -> decode(pace, context, value))));
     }
 
     private CompletableFuture<@Nullable View> view(Context context, byte[] key, ReadPath path) {
@@ -95,11 +94,9 @@ final class MapReader<V> {
         });
     }
 
-    private CompletableFuture<@Nullable Snapshot<V>> decode(
-            Pace pace, Context context, byte[] key, @Nullable View value) {
+    private CompletableFuture<@Nullable Snapshot<V>> decode(Pace pace, Context context, @Nullable View value) {
         return value == null
                 ? completedFuture(null)
-                : pace.snapshot(context, value, type, merger.tree.entryAt(key))
-                        .<@Nullable Snapshot<V>>thenApply(found -> found);
+                : pace.snapshot(context, value, type).<@Nullable Snapshot<V>>thenApply(found -> found);
     }
 }

@@ -12,7 +12,6 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -46,11 +45,11 @@ record MapStreams<K, V>(
     }
 
     Stream<HeapEntry<K, V>> entries(Context context) {
-        return scanAll(context, valuePath).stream(entriesOf(context));
+        return scanAll(context, valuePath).stream(item -> entry(item, 0));
     }
 
     Stream<HeapEntry<K, V>> entries(Context context, Scan.Bounds bounds) {
-        return scan(opened.get(context).merger(), context, bounds, valuePath).stream(entriesOf(context));
+        return scan(opened.get(context).merger(), context, bounds, valuePath).stream(item -> entry(item, 0));
     }
 
     Stream<K> keys(Context context) {
@@ -60,9 +59,8 @@ record MapStreams<K, V>(
     <I> Stream<HeapEntry<K, V>> find(Context context, Index<V, I> index, Range<I> range) {
         if (schema.heap().isSnapshot() && !opened.get(context).indexes().isSound(index))
             return findByScan(context, index, range);
-        OpenedMap<V> map = opened.get(context);
-        return new IndexSearch<>(map, opened.name, context, index, range, valuePath)
-                .stream(item -> entry(map.tree(), item, Index.inMap(item.key())));
+        return new IndexSearch<>(opened.get(context), opened.name, context, index, range, valuePath)
+                .stream(item -> entry(item, Index.inMapAt(item.key())));
     }
 
     /** What the index would give if it were built now. Nothing can be rewritten in a view, so a derived key is as the value reads. */
@@ -73,17 +71,16 @@ record MapStreams<K, V>(
         IndexKeys keys = Objects.requireNonNull(IndexKeys.of(IndexDeclaration.of(index), index));
         boolean isComputed = index.isDerived && type != Classless.class;
         Scan.Bounds bounds = new Widths(index.codec, keys.heaps()).boundsOf(range);
-        Function<Scan.Item, HeapEntry<K, V>> toEntry = entriesOf(context);
         NavigableMap<byte[], Scan.Item> hits = new TreeMap<>(Keys.ORDER);
         scanAll(context, valuePath).stream(item -> item).forEach(item -> {
             View value = Objects.requireNonNull(item.value());
             if (indexes.isOfAnotherRecord(context, value)) return;
-            Draft asRead = isComputed ? schema.encode(toEntry.apply(item).value()) : null;
+            Draft asRead = isComputed ? schema.encode(entry(item, 0).value()) : null;
             for (byte[] key : indexes.keysOf(item.source(), keys, isComputed ? null : value, asRead, item.key()))
                 if (bounds.contains(key)) hits.put(key, item);
         });
         return (bounds.isDescending() ? hits.descendingMap() : hits)
-                .values().stream().map(toEntry);
+                .values().stream().map(item -> entry(item, 0));
     }
 
     void forEach(Consumer<HeapEntry<K, V>> action) {
@@ -91,7 +88,7 @@ record MapStreams<K, V>(
             Merger of = opened.get(scope).merger();
             try (SideBySide scan =
                     new SideBySide(of.tree, bounds -> visit(of, scope.raw().deadline(), bounds))) {
-                scan.stream(entriesOf(scope)).forEach(action);
+                scan.stream(item -> entry(item, 0)).forEach(action);
             }
         }
     }
@@ -100,7 +97,7 @@ record MapStreams<K, V>(
         try (TypedScope scope = schema.scope()) {
             Merger of = opened.get(scope).merger();
             try (Scan scan = visit(of, scope.raw().deadline(), slice.boundsIn(of.tree))) {
-                scan.stream(entriesOf(scope)).forEach(action);
+                scan.stream(item -> entry(item, 0)).forEach(action);
             }
         }
     }
@@ -125,13 +122,8 @@ record MapStreams<K, V>(
         return Source.forOnePage(schema.in(schema.heap().scope(deadline)), name);
     }
 
-    private Function<Scan.Item, HeapEntry<K, V>> entriesOf(Context context) {
-        BTree tree = opened.get(context).tree();
-        return item -> entry(tree, item, item.key());
-    }
-
-    private HeapEntry<K, V> entry(BTree tree, Scan.Item item, byte[] key) {
+    private HeapEntry<K, V> entry(Scan.Item item, int treeKeyAt) {
         View value = Objects.requireNonNull(item.value());
-        return item.source().entry(codec.read(key, keyAt), tree.entryAt(key), value, type);
+        return item.source().entry(codec.read(item.key(), treeKeyAt + keyAt), value, type);
     }
 }

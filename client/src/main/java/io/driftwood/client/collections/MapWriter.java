@@ -156,7 +156,6 @@ final class MapWriter<V> {
             Result<Batch.Swapped> swapped = batch.swapEntry(leaf, key, capacity, next);
             Supplier<@Nullable Handle<V>> displaced = () -> {
                 Ref old = swapped.get().old();
-                write.noteDone(scope, tree, old);
                 if (old != null && swapped.get().entries() == 0 && !leaf.equals(tree.root)) merger.mergeSoon(key);
                 return Handle.ofNullable(type, old);
             };

@@ -7,7 +7,6 @@ import io.driftwood.client.Driftwood;
 import io.driftwood.client.DriftwoodException;
 import io.driftwood.client.View;
 import io.driftwood.client.typed.Context;
-import io.driftwood.client.typed.EntryName;
 import io.driftwood.client.typed.Snapshot;
 import io.driftwood.client.typed.TypedScope;
 import io.driftwood.client.typed.TypedTransaction;
@@ -58,8 +57,8 @@ record Pace(Driftwood heap, boolean blocks) {
         }
     }
 
-    <V> CompletableFuture<Snapshot<V>> snapshot(Context context, View view, Class<V> type, @Nullable EntryName entry) {
-        return blocks ? completedFuture(context.snapshot(view, type, entry)) : context.snapshotAsync(view, type, entry);
+    <V> CompletableFuture<Snapshot<V>> snapshot(Context context, View view, Class<V> type) {
+        return blocks ? completedFuture(context.snapshot(view, type)) : context.snapshotAsync(view, type);
     }
 
     /** Ends a call that blocks. It throws just what the step that failed has thrown. */

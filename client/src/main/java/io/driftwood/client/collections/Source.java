@@ -7,7 +7,6 @@ import io.driftwood.client.Ref;
 import io.driftwood.client.RefusedException;
 import io.driftwood.client.View;
 import io.driftwood.client.typed.Context;
-import io.driftwood.client.typed.EntryName;
 import io.driftwood.client.typed.Snapshot;
 import io.driftwood.client.typed.TypedScope;
 import io.driftwood.client.typed.TypedTransaction;
@@ -173,8 +172,8 @@ record Source(
         return name.after(context, read);
     }
 
-    <K, V> HeapEntry<K, V> entry(K key, @Nullable EntryName name, View value, Class<V> type) {
-        Snapshot<V> found = context.snapshot(value, type, name);
+    <K, V> HeapEntry<K, V> entry(K key, View value, Class<V> type) {
+        Snapshot<V> found = context.snapshot(value, type);
         return new HeapEntry<>(key, found.handle(), found.value());
     }
 

@@ -6,7 +6,6 @@ import io.driftwood.client.View;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +23,13 @@ record AddedFields(int type, List<@Nullable Ref> refs, List<Long> longs, List<by
 
         boolean isExceededBy(View object) {
             return object.refCount() > refCount || object.longCount() > longCount || object.bytesCount() > bytesCount;
+        }
+
+        Known orMore(Known other) {
+            return new Known(
+                    Math.max(refCount, other.refCount),
+                    Math.max(longCount, other.longCount),
+                    Math.max(bytesCount, other.bytesCount));
         }
 
         int count(Row row) {
@@ -51,6 +57,10 @@ record AddedFields(int type, List<@Nullable Ref> refs, List<Long> longs, List<by
         return used.collect(BitSet::new, BitSet::set, BitSet::or);
     }
 
+    static AddedFields none(int type) {
+        return new AddedFields(type, new ArrayList<>(), List.of(), List.of());
+    }
+
     static AddedFields of(View object, Known known) {
         AddedFields added = new AddedFields(object.type(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
         for (int field = known.refCount; field < object.refCount(); field++) added.refs.add(object.getRef(field));
@@ -60,31 +70,21 @@ record AddedFields(int type, List<@Nullable Ref> refs, List<Long> longs, List<by
         return added;
     }
 
-    /** An empty field is the same as none. */
-    boolean isSameAs(@Nullable AddedFields other) {
-        for (Row row : Row.values()) {
-            BitSet used = inUse(row);
-            if (!used.equals(other == null ? new BitSet() : other.inUse(row))) return false;
-            if (other != null
-                    && !used.stream()
-                            .allMatch(at -> Objects.deepEquals(
-                                    of(row).get(at), other.of(row).get(at)))) return false;
-        }
-        return true;
+    /** Something that is equal for equal fields. An empty one is the same as none. */
+    Object look() {
+        return Structure.lookOfAny(List.of(
+                refs.subList(0, inUse(Row.REFS).length()),
+                longs.subList(0, inUse(Row.LONGS).length()),
+                bytes.subList(0, inUse(Row.BYTES).length())));
     }
 
-    private List<?> of(Row row) {
-        return switch (row) {
-            case REFS -> refs;
-            case LONGS -> longs;
-            case BYTES -> bytes;
-        };
-    }
-
-    /** An object that has these, and the record's own fields empty. */
-    Draft draft(Known known) {
+    /** An object that has these, and the record's own fields empty. Others that are empty follow, up to the least counts. */
+    Draft draft(Known known, Known least) {
         Draft draft = Draft.of(
-                type, known.refCount + refs.size(), known.longCount + longs.size(), known.bytesCount + bytes.size());
+                type,
+                Math.max(least.refCount, known.refCount + refs.size()),
+                Math.max(least.longCount, known.longCount + longs.size()),
+                Math.max(least.bytesCount, known.bytesCount + bytes.size()));
         for (int i = 0; i < refs.size(); i++) draft.setRef(known.refCount + i, refs.get(i));
         for (int i = 0; i < longs.size(); i++) draft.setLong(known.longCount + i, longs.get(i));
         for (int i = 0; i < bytes.size(); i++) draft.setBytes(known.bytesCount + i, bytes.get(i));

@@ -1,6 +1,7 @@
 package io.driftwood.client.typed;
 
 import io.driftwood.client.WrongTypeException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -35,13 +36,6 @@ record Choice(HeapType place, Map<String, Components> records) implements Struct
     }
 
     @Override
-    public Object withRecords(Object plain, InnerPath at, InnerPath.RecordVisitor visitor) {
-        Components record = records.get(nameOf(plain));
-        if (record == null) return plain;
-        return place.nest(record.name(), (List<?>) record.withRecords(componentsOf(plain), at, visitor));
-    }
-
-    @Override
     public boolean matchesValue(Object stored, Object expected, Sight sight) {
         Components record = records.get(nameOf(stored));
         if (expected instanceof Partial partial) {
@@ -55,11 +49,11 @@ record Choice(HeapType place, Map<String, Components> records) implements Struct
     }
 
     @Override
-    public Object mergeWithMore(Object stored, Object written) {
+    public Object mergeWithMore(Object stored, Object written, List<Replacement> found) {
         String name = nameOf(stored);
         Components record = records.get(name);
         if (record != null && name.equals(nameOf(written)))
-            return place.nest(name, (List<?>) record.mergeWithMore(componentsOf(stored), componentsOf(written)));
+            return place.nest(name, (List<?>) record.mergeWithMore(componentsOf(stored), componentsOf(written), found));
         if (hasMore(stored, Nulls.IGNORE)) throw hasMoreThanKnown(name);
         return written;
     }
@@ -69,7 +63,7 @@ record Choice(HeapType place, Map<String, Components> records) implements Struct
     }
 
     @Override
-    public Object complete(@Nullable Object stored, Partial written) {
+    public Object complete(@Nullable Object stored, Partial written, List<Replacement> found) {
         Partial next = written;
         List<?> before = List.of();
         if (stored != null) {
@@ -80,9 +74,15 @@ record Choice(HeapType place, Map<String, Components> records) implements Struct
                 next = written.inPlaceOf(old.known().get(), componentsOf(stored));
             }
             if (name.equals(next.record().name())) before = componentsOf(stored);
-            if (next.carriesOver(before)) throw Structure.wasReadWithLess(name);
         }
-        return place.nest(next.record().name(), Components.of(next.record()).over(before, next.parts, false));
+        List<Replacement> within = new ArrayList<>();
+        Components record = Components.of(next.record());
+        List<?> merged = record.over(before, next.parts, false, within);
+        if (next.carriesAny() && !before.isEmpty())
+            found.add(record.replacement(
+                    before, next, merged, next.carriesOver(before) || Replacement.anyOverwrites(within)));
+        else found.addAll(within);
+        return place.nest(next.record().name(), merged);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.driftwood.client.typed;
 
+import io.driftwood.client.View;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -54,6 +55,10 @@ public record Component(String name, String type, int refField, int longField, i
             depth += next == '<' ? 1 : next == '>' ? -1 : 0;
         }
         return List.of(type.substring(start, end));
+    }
+
+    boolean isIn(View object) {
+        return refField < object.refCount() && longField < object.longCount() && bytesField < object.bytesCount();
     }
 
     /** What its long field stands for. */

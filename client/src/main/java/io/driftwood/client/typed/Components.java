@@ -3,7 +3,7 @@ package io.driftwood.client.typed;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -23,23 +23,8 @@ record Components(String name, Supplier<KnownRecord> known) implements Structure
             int at = member.position();
             if (at < components.size() && member.structure().hasMore(components.get(at), nulls)) return true;
         }
-        if (nulls == Nulls.COUNT) return components.size() > record.size() || record.hasHiddenValues(components);
-        return record.unknownIn(components).stream().anyMatch(Objects::nonNull);
-    }
-
-    @Override
-    public Object withRecords(Object plain, InnerPath at, InnerPath.RecordVisitor visitor) {
-        if (plain instanceof OtherRecord) return plain;
-        return visitor.visit((List<?>) plain, at, components -> {
-            List<@Nullable Object> visited = new ArrayList<>(components);
-            for (KnownRecord.Member member : known.get().members()) {
-                int position = member.position();
-                Object part = position < visited.size() ? visited.get(position) : null;
-                if (part != null && member.structure().mayHaveMore())
-                    visited.set(position, member.structure().withRecords(part, at.component(position), visitor));
-            }
-            return visited;
-        });
+        if (nulls == Nulls.COUNT && record.hasHiddenValues(components)) return true;
+        return record.unknownIn(components).stream().anyMatch(added -> added != null || nulls == Nulls.COUNT);
     }
 
     @Override
@@ -77,35 +62,65 @@ record Components(String name, Supplier<KnownRecord> known) implements Structure
     }
 
     @Override
-    public Object mergeWithMore(Object stored, Object written) {
+    public Object mergeWithMore(Object stored, Object written, List<Replacement> found) {
         if (stored instanceof OtherRecord other)
             throw Structure.wouldLose("it holds a " + other.get(0) + ", which this program has no place for");
         if (written instanceof Flattened record && record.wasRead()) {
-            if (isStale((List<?>) stored, record))
-                throw Structure.mayBeStale(known.get().label());
-            if (Structure.hasInherited(over((List<?>) stored, record, false), record))
+            List<?> old = (List<?>) stored;
+            List<Replacement> within = new ArrayList<>();
+            if (Structure.hasInherited(over(old, record, false, within), record))
                 throw Structure.wasReadWithLess(known.get().label());
+            found.add(replacement(old, record, hasOtherAdded(old, record) || Replacement.anyOverwrites(within)));
             return written;
         }
         boolean keepsRetired = known.get().hasHiddenValues((List<?>) stored)
                 && look(stored, Sight.KNOWN).equals(look(written, Sight.KNOWN));
-        return over((List<?>) stored, (List<?>) written, keepsRetired);
+        return over((List<?>) stored, (List<?>) written, keepsRetired, found);
     }
 
-    /** A record within one that is put back answers for itself, when it is merged. */
-    private boolean isStale(List<?> stored, Flattened written) {
-        if (written.arrival() == Arrival.MOVED) return false;
-        if (written.arrival() == Arrival.UNSURE)
-            return (stored.size() > known.get().size() || hasMore(stored, Nulls.IGNORE))
-                    && looksSame(stored, written, Sight.KNOWN)
-                    && !looksSame(stored, written, Sight.WHOLE);
-        List<?> added = known.get().unknownIn(stored);
-        List<?> carried = known.get().unknownIn(written);
-        int both = Math.min(added.size(), carried.size());
-        return !Structure.lookOfAny(added.subList(0, both)).equals(Structure.lookOfAny(carried.subList(0, both)));
+    /** For a writer that has classes. */
+    Replacement replacement(List<?> stored, List<?> read, boolean overwrites) {
+        return replacement(
+                stored, read, overwrites || hasOtherDigits(stored, read), () -> looksSame(stored, read, Sight.KNOWN));
     }
 
-    List<?> over(List<?> stored, List<?> written, boolean keepsRetired) {
+    private Replacement replacement(List<?> stored, List<?> read, boolean overwrites, BooleanSupplier looksSame) {
+        return new Replacement(
+                known.get().label(),
+                overwrites,
+                looksSame,
+                () -> List.of(name, look(stored, Sight.WHOLE)),
+                () -> List.of(name, look(read, Sight.WHOLE)));
+    }
+
+    /** For a writer that has none, and says what it only carries along. */
+    Replacement replacement(List<?> stored, Partial given, List<?> completed, boolean overwrites) {
+        return replacement(stored, completed, overwrites, () -> looksLike(stored, given));
+    }
+
+    /** Whether that writer can see no difference between the two. */
+    boolean looksLike(List<?> stored, Partial given) {
+        return matchesValue(stored, given.asSeen().parts, Sight.KNOWN);
+    }
+
+    private boolean hasOtherAdded(List<?> stored, List<?> read) {
+        for (int at = known.get().size(); at < Math.min(stored.size(), read.size()); at++)
+            if (!Plain.VALUE.looksSame(stored.get(at), read.get(at), Sight.WHOLE)) return true;
+        return false;
+    }
+
+    private boolean hasOtherDigits(List<?> stored, List<?> read) {
+        for (KnownRecord.Member member : known.get().members()) {
+            Object was = member.plainIn(stored);
+            if (member.structure() instanceof Rounded number
+                    && number.hasMore(was, Nulls.COUNT)
+                    && number.looksSame(was, member.plainIn(read), Sight.KNOWN)
+                    && !number.looksSame(was, member.plainIn(read), Sight.WHOLE)) return true;
+        }
+        return false;
+    }
+
+    List<?> over(List<?> stored, List<?> written, boolean keepsRetired, List<Replacement> found) {
         KnownRecord record = known.get();
         // A record grows only as far as the write gives, so that older programs find nothing new in it.
         int size = written.size();
@@ -119,7 +134,7 @@ record Components(String name, Supplier<KnownRecord> known) implements Structure
                     at,
                     merged.get(at) == Partial.LEFT_OUT
                             ? was
-                            : member.structure().merge(was, merged.get(at)));
+                            : member.structure().merge(was, merged.get(at), found));
         }
         for (int at : record.hidden()) if (keepsRetired && at < stored.size()) merged.set(at, stored.get(at));
         merged.addAll(stored.subList(Math.min(merged.size(), stored.size()), stored.size()));

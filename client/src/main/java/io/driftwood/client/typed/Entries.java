@@ -4,6 +4,7 @@ import io.driftwood.client.WrongTypeException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -45,21 +46,6 @@ record Entries(Structure keys, @Nullable Structure values, boolean isList) imple
         Collection<Object> looks = isList ? new ArrayList<>() : new HashSet<>();
         for (List<?> entry : entriesOf(plain)) looks.add(lookOfEntry(entry, sight));
         return looks;
-    }
-
-    @Override
-    public Object withRecords(Object plain, InnerPath at, InnerPath.RecordVisitor visitor) {
-        List<@Nullable Object> visited = new ArrayList<>();
-        for (List<?> entry : entriesOf(plain)) {
-            Object key = keys.lookOrNull(entry.get(0), Sight.KNOWN);
-            for (int part = 0; part < width(); part++) {
-                Object each = entry.get(part);
-                if (each != null && at(part).mayHaveMore())
-                    each = at(part).withRecords(each, part == 0 ? at.element(key) : at.valueOf(key), visitor);
-                visited.add(each);
-            }
-        }
-        return visited;
     }
 
     private Object lookOfEntry(List<?> entry, Sight sight) {
@@ -129,8 +115,8 @@ record Entries(Structure keys, @Nullable Structure values, boolean isList) imple
     }
 
     @Override
-    public Object complete(@Nullable Object stored, Partial written) {
-        return written.finish(mergeWithMore(stored == null ? List.of() : stored, written.parts));
+    public Object complete(@Nullable Object stored, Partial written, List<Replacement> found) {
+        return written.finish(mergeWithMore(stored == null ? List.of() : stored, written.parts, found));
     }
 
     @Override
@@ -187,7 +173,7 @@ record Entries(Structure keys, @Nullable Structure values, boolean isList) imple
     }
 
     @Override
-    public List<?> mergeWithMore(Object stored, Object written) {
+    public List<?> mergeWithMore(Object stored, Object written, List<Replacement> found) {
         List<List<?>> old = entriesOf(stored);
         List<List<?>> next = entriesOf(written);
         IntFunction<@Nullable Object> oldKeys = keysOf(old, Sight.KNOWN);
@@ -197,7 +183,7 @@ record Entries(Structure keys, @Nullable Structure values, boolean isList) imple
         // One that was read is the very entry that it equals. Failing that it comes last, as it has least need of
         // one.
         BitSet certain = matching.pair(keysOf(old, Sight.WHOLE), keysOf(next, Sight.WHOLE), wasRead);
-        refuseStale(old, next, oldKeys, matching);
+        findStale(old, next, oldKeys, matching, found);
         matching.pair(oldKeys, nextKeys, wasRead.negate());
         matching.pair(oldKeys, nextKeys, entry -> true);
         matching.pairBySearch(
@@ -211,7 +197,7 @@ record Entries(Structure keys, @Nullable Structure values, boolean isList) imple
             int source = matching.sourceOf(entry);
             for (int part = 0; part < width(); part++) {
                 Object was = source == Matching.NEW ? null : old.get(source).get(part);
-                merged.add(at(part).merge(was, next.get(entry).get(part)));
+                merged.add(at(part).merge(was, next.get(entry).get(part), found));
             }
         }
         if (values instanceof Rounded numbers) refuseMovedDigits(numbers, old, matching, merged);
@@ -234,16 +220,26 @@ record Entries(Structure keys, @Nullable Structure values, boolean isList) imple
         return merged;
     }
 
-    /** One that is put back, and equals no stored entry, may be an earlier state of any lookalike that is left. Merging it says if that matters. */
-    private void refuseStale(
-            List<List<?>> old, List<List<?>> next, IntFunction<@Nullable Object> oldKeys, Matching matching) {
+    /** One that was read, and equals no stored entry, may be an earlier state of any lookalike that is left. */
+    private void findStale(
+            List<List<?>> old,
+            List<List<?>> next,
+            IntFunction<@Nullable Object> oldKeys,
+            Matching matching,
+            List<Replacement> found) {
+        Map<@Nullable Object, Object> left = new HashMap<>();
+        for (int was = 0; was < old.size(); was++) {
+            Object key = old.get(was).get(0);
+            if (!matching.isTaken(was) && key != null) left.put(oldKeys.apply(was), key);
+        }
         for (int entry = 0; entry < next.size(); entry++) {
             Object key = next.get(entry).get(0);
-            if (matching.sourceOf(entry) != Matching.NEW || !Flattened.holdsPutBack(key)) continue;
-            Object look = keys.lookOrNull(key, Sight.KNOWN);
-            for (int was = 0; was < old.size(); was++)
-                if (!matching.isTaken(was) && Objects.equals(look, oldKeys.apply(was)))
-                    keys.merge(old.get(was).get(0), key);
+            if (matching.sourceOf(entry) != Matching.NEW || !Flattened.holdsRead(key)) continue;
+            Object alike = left.get(keys.lookOrNull(key, Sight.KNOWN));
+            if (alike == null || !keys.hasMore(key, Nulls.COUNT)) continue;
+            List<Replacement> tried = new ArrayList<>();
+            keys.merge(alike, key, tried);
+            for (Replacement each : tried) if (each.overwrites()) found.add(each);
         }
     }
 

@@ -9,14 +9,8 @@ final class Flattened extends AbstractList<@Nullable Object> {
     private final ReadRecords read;
     private final Object record;
     private final List<?> components;
-    private final Arrival arrival;
 
     Flattened(ReadRecords read, Object record, List<?> components) {
-        this(read, record, components, Arrival.MOVED);
-    }
-
-    private Flattened(ReadRecords read, Object record, List<?> components, Arrival arrival) {
-        this.arrival = arrival;
         this.read = read;
         this.record = record;
         this.components = components;
@@ -32,25 +26,8 @@ final class Flattened extends AbstractList<@Nullable Object> {
         return plain instanceof List<?> list && list.stream().anyMatch(Flattened::holdsRead);
     }
 
-    ObjectReading.@Nullable At source() {
-        return read.sourceOf(record);
-    }
-
-    Arrival arrival() {
-        return arrival;
-    }
-
-    static boolean holdsPutBack(@Nullable Object plain) {
-        if (plain instanceof Flattened nested && nested.arrival == Arrival.PUT_BACK) return true;
-        return plain instanceof List<?> list && list.stream().anyMatch(Flattened::holdsPutBack);
-    }
-
     Flattened with(List<?> others) {
-        return new Flattened(read, record, others, arrival);
-    }
-
-    Flattened arriving(Arrival how, List<?> placed) {
-        return new Flattened(read, record, placed, how);
+        return new Flattened(read, record, others);
     }
 
     @Override

@@ -9,32 +9,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param <T> a record, a sealed interface of records, or {@code Object} for any declared type
  */
-public sealed class Handle<T> {
+public final class Handle<T> {
     private final Class<T> type;
     private final Ref ref;
 
     private Handle(Class<T> type, Ref ref) {
         this.type = type;
         this.ref = ref;
-    }
-
-    /** A class of its own, so that the many other handles are no larger. */
-    private static final class InEntry<T> extends Handle<T> {
-        final EntryName entry;
-
-        InEntry(Class<T> type, Ref ref, EntryName entry) {
-            super(type, ref);
-            this.entry = entry;
-        }
-    }
-
-    /** For collections: one that remembers the entry where it was found, so that a record which is put back there can be told from one that is moved. */
-    public static <T> Handle<T> inEntry(Class<T> type, Ref ref, @Nullable EntryName entry) {
-        return entry == null ? new Handle<>(type, ref) : new InEntry<>(type, ref, entry);
-    }
-
-    final @Nullable EntryName entry() {
-        return this instanceof InEntry<T> found ? found.entry : null;
     }
 
     public static <T> Handle<T> of(Class<T> type, Ref ref) {
@@ -49,17 +30,17 @@ public sealed class Handle<T> {
         return handle == null ? null : handle.ref;
     }
 
-    public final Class<T> type() {
+    public Class<T> type() {
         return type;
     }
 
-    public final Ref ref() {
+    public Ref ref() {
         return ref;
     }
 
     /** The same object, taken for another type. */
     public <U> Handle<U> as(Class<U> other) {
-        return inEntry(other, ref, entry());
+        return new Handle<>(other, ref);
     }
 
     @Override

@@ -67,6 +67,13 @@ public final class HeapTypes {
             return object.refCount() > refs || object.longCount() > longs || object.bytesCount() > bytes;
         }
 
+        /** How many of its components the object has fields for. Its writers knew of no more. */
+        int countIn(View object) {
+            int count = components.size();
+            while (count > 0 && !components.get(count - 1).isIn(object)) count--;
+            return count;
+        }
+
         /** What to read along with one of its objects. */
         public ReadPath path() {
             ReadPath path = isImmutable ? ReadPath.NONE.immutable() : ReadPath.NONE;

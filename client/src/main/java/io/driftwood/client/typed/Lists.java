@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A record's list of handles, or the handles inside one of its other values, is an immutable object of its own, made beside the record's, with a reference field for each element.
@@ -24,23 +23,15 @@ import org.jspecify.annotations.Nullable;
 final class Lists {
     static final int TYPE = 0xF006;
     static final ReadPath ALONE = ReadPath.NONE.immutable();
-    static final Lists NONE = new Lists(Map.of(), null);
+    static final Lists NONE = new Lists(Map.of());
 
     /** Not the list's id, since one that a transaction is making has none yet. */
     private record HeldBy(View holder, int field) {}
 
     private final Map<HeldBy, CompletableFuture<View>> reads;
 
-    /** Null unless these are for one holder, whose records may have others nested in them. */
-    final @Nullable ObjectReading reading;
-
-    private Lists(Map<HeldBy, CompletableFuture<View>> reads, @Nullable ObjectReading reading) {
+    private Lists(Map<HeldBy, CompletableFuture<View>> reads) {
         this.reads = reads;
-        this.reading = reading;
-    }
-
-    Lists forReading(ObjectPlace holder) {
-        return new Lists(reads, new ObjectReading(holder));
     }
 
     static Draft draft(List<Ref> elements) {
@@ -58,7 +49,7 @@ final class Lists {
             }
         });
         return CompletableFuture.allOf(reads.values().toArray(CompletableFuture[]::new))
-                .thenApply(all -> new Lists(reads, null));
+                .thenApply(all -> new Lists(reads));
     }
 
     List<Handle<?>> decode(View holder, int field, Class<?> target) {

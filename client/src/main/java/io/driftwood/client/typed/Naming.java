@@ -1,6 +1,5 @@
 package io.driftwood.client.typed;
 
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -11,16 +10,19 @@ import org.jspecify.annotations.Nullable;
  * @param isNamed false if it is of whichever record it replaces
  * @param known the records that its writer knows of, each with the components that it knows. Null if the writer has not said
  * @param carried the components that its writer has no place for, and only sends back as it read them
- * @param isPutBack whether it is a map's value that goes where it was read. What is there now is then the later news of those
- * @param readAs null unless it may be an earlier state of what it replaces. Then it is some of its components as they were read, and the
- *     others left out. An object that has those may be its successor, in which an empty component has been cleared
  */
-public record Naming(
-        boolean isNamed,
-        @Nullable Map<String, Set<String>> known,
-        Set<String> carried,
-        boolean isPutBack,
-        @Nullable List<?> readAs) {
-    public static final Naming NAMED = new Naming(true, null, Set.of(), false, null);
-    public static final Naming UNNAMED = new Naming(false, null, Set.of(), false, null);
+public record Naming(boolean isNamed, @Nullable Map<String, Set<String>> known, Set<String> carried, Return putBack) {
+    public static final Naming NAMED = new Naming(true, null, Set.of(), Return.NONE);
+    public static final Naming UNNAMED = new Naming(false, null, Set.of(), Return.NONE);
+
+    /** Whether a map's value goes under the key that it was read by. */
+    public enum Return {
+        NONE,
+
+        /** It inherits what it only carries, as the changed copy that a Java program would have constructed does. */
+        CHANGED,
+
+        /** The same if the value there still looks like it, and the write so changes nothing. Otherwise it brings its own back. */
+        UNCHANGED
+    }
 }

@@ -8,7 +8,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>A record with no name is of the record that it replaces, if it is plainly a part of one.
  *   <li>One that names another record inherits nothing. If it is not whole, it may be meant as a change, so it must drop no data.
  *   <li>If its writer says what it knows, that decides instead, as a program's classes do.
- *   <li>A component that its writer only carries along never takes the place of other data.
+ *   <li>One with components that its writer only carries along is a record that was read. See {@link Replacement}.
  * </ol>
  */
 final class Partial {
@@ -71,24 +70,25 @@ final class Partial {
         return !naming.carried().isEmpty();
     }
 
-    /** Whether an object of the same record has other data in a component that this only carries along. Its empty fields may be unwritten. */
-    boolean carriesOverObject(List<?> stored) {
-        return carriesOver(stored, member -> member.hasDataIn(stored));
-    }
-
-    /** The same for a nested record. That ends where its writers' components did, so an empty one within it may have been cleared. */
+    /** Whether a value of the same record has something else in a component that this only carries along. It ends where its writers' did. */
     boolean carriesOver(List<?> stored) {
-        return carriesOver(stored, member -> !member.isRetired() && member.position() < stored.size());
-    }
-
-    private boolean carriesOver(List<?> stored, Predicate<KnownRecord.Member> counts) {
         for (String name : naming.carried()) {
             KnownRecord.Member member = requireNonNull(record().member(name));
             Object given = parts.get(member.position());
-            if (counts.test(member)
+            if (!member.isRetired()
+                    && member.position() < stored.size()
                     && !member.structure().matches(member.plainIn(stored), given, Structure.Sight.WHOLE)) return true;
         }
         return false;
+    }
+
+    /** Without what its writer only carries along, at any depth. */
+    Partial asSeen() {
+        List<@Nullable Object> seen = new ArrayList<>(parts.size());
+        for (Object part : parts) seen.add(part instanceof Partial inner ? inner.asSeen() : part);
+        for (String name : naming.carried())
+            seen.set(requireNonNull(record().member(name)).position(), LEFT_OUT);
+        return new Partial(seen, record, naming, finish);
     }
 
     List<?> finish(List<?> completed) {

@@ -57,7 +57,9 @@ public record PlainField(HeapTypes types, HeapTypes.Declared record, int positio
     /** Checks a value, and gives what sets it. */
     public Runnable setting(Transaction tx, Ref object, @Nullable Object value) {
         checkMutable("be set");
-        Object plain = over(flatten(value, false), value != null && isMerged() ? get(tx, object) : null);
+        List<Replacement> found = new ArrayList<>();
+        Object plain = over(flatten(value, false), value != null && isMerged() ? get(tx, object) : null, found);
+        Runnable exchange = Exchanges.adding(tx, found);
         Component place = place();
         Draft trial = Draft.of(0, place.refField() + 1, place.longField() + 1, place.bytesField() + 1);
         store(plain, new RecordLayout.DraftSink(trial));
@@ -65,6 +67,7 @@ public record PlainField(HeapTypes types, HeapTypes.Declared record, int positio
         return () -> {
             beginWrite(tx, object);
             store(plain, new Rewrites.Writes(tx, object));
+            exchange.run();
         };
     }
 
@@ -150,9 +153,9 @@ public record PlainField(HeapTypes types, HeapTypes.Declared record, int positio
 
     /** @param given it has been {@link #flatten flattened} */
     @Nullable
-    Object over(@Nullable Object given, @Nullable Object old) {
+    Object over(@Nullable Object given, @Nullable Object old, List<Replacement> found) {
         try {
-            return types.structures.of(type()).merge(old, given);
+            return types.structures.of(type()).merge(old, given, found);
         } catch (WrongTypeException e) {
             throw new WrongTypeException(this + " cannot be written: " + e.getMessage());
         }

@@ -7,6 +7,7 @@ import io.driftwood.client.Ref;
 import io.driftwood.client.Transaction;
 import io.driftwood.client.View;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -97,7 +98,7 @@ public final class PlainRecord implements Classless {
     /** As a new object. The draft is not to be changed. */
     public Draft draft() {
         Draft made = alone;
-        if (made == null) alone = made = draft(null, List.of());
+        if (made == null) alone = made = draft(null, List.of(), new ArrayList<>());
         return made;
     }
 
@@ -113,7 +114,12 @@ public final class PlainRecord implements Classless {
     /** As an object that takes another's place. */
     CompletableFuture<Draft> draftOver(View old, Transaction tx) {
         if (old.type() == type.number())
-            return type.valuesIn(old, tx::readAsync).thenApply(before -> draft(old, before));
+            return type.valuesIn(old, tx::readAsync).thenApply(before -> {
+                List<Replacement> found = new ArrayList<>();
+                Draft draft = draft(old, before, found);
+                Exchanges.adding(tx, found).run();
+                return draft;
+            });
         if (old.type() < TypeRegistry.FIRST_NUMBER) return completedFuture(draft());
         HeapTypes.Declared other = types.numbered(old.type());
         if (other != null && !other.isExceededBy(old)) return draftOverOther(old, tx);
@@ -135,23 +141,23 @@ public final class PlainRecord implements Classless {
         });
     }
 
-    private boolean mayBeEarlierStateOf(List<?> stored) {
-        List<?> readAs = naming.readAs();
-        if (readAs == null) return false;
-        for (KnownRecord.Member member : given().record().members()) {
-            Object value = readAs.get(member.position());
-            if (value == LEFT_OUT) continue;
-            Object plain = new PlainField(types, type, member.position()).flatten(value, false);
-            if (!member.structure().matches(member.plainIn(stored), plain, Structure.Sight.WHOLE)) return false;
-        }
-        return true;
+    private boolean inheritsCarried(List<?> stored) {
+        return switch (naming.putBack()) {
+            case NONE -> false;
+            case CHANGED -> true;
+            case UNCHANGED -> Components.of(given().record()).looksLike(stored, given());
+        };
     }
 
-    private Draft draft(@Nullable View old, List<?> before) {
-        boolean keepsCarried = old != null && naming.isPutBack();
-        if (!keepsCarried && given().carriesOverObject(before)) throw Structure.wasReadWithLess(type.name());
-        if (old != null && mayBeEarlierStateOf(before) && given().carriesOver(before))
-            throw Structure.mayBeStale(type.name());
+    private Replacement replacing(View old, List<?> before, @Nullable Object[] after, List<Replacement> within) {
+        for (int at = 0; at < after.length; at++) if (values.get(at) == LEFT_OUT) after[at] = before.get(at);
+        boolean overwrites =
+                given().carriesOver(before.subList(0, type.countIn(old))) || Replacement.anyOverwrites(within);
+        return Components.of(given().record()).replacement(before, given(), Arrays.asList(after), overwrites);
+    }
+
+    private Draft draft(@Nullable View old, List<?> before, List<Replacement> found) {
+        boolean keepsCarried = old != null && inheritsCarried(before);
         int refs = old == null ? 0 : old.refCount();
         int longs = old == null ? 0 : old.longCount();
         int bytes = old == null ? 0 : old.bytesCount();
@@ -167,14 +173,19 @@ public final class PlainRecord implements Classless {
             for (int field = 0; field < old.bytesCount(); field++) draft.setBytes(field, old.getBytes(field));
         }
         Slot.Sink sink = new RecordLayout.DraftSink(draft);
+        List<Replacement> within = new ArrayList<>();
+        @Nullable Object[] after = new Object[values.size()];
         for (int at = 0; at < values.size(); at++) {
             if (values.get(at) == LEFT_OUT) continue;
             if (keepsCarried
                     && naming.carried().contains(type.components().get(at).name())) continue;
             PlainField field = new PlainField(types, type, at);
-            field.store(
-                    field.over(given().parts.get(at), old != null && field.isMerged() ? before.get(at) : null), sink);
+            after[at] =
+                    field.over(given().parts.get(at), old != null && field.isMerged() ? before.get(at) : null, within);
+            field.store(after[at], sink);
         }
+        if (old != null && !keepsCarried && given().carriesAny()) found.add(replacing(old, before, after, within));
+        else found.addAll(within);
         if (!type.isImmutable()) return draft;
         SOURCES.sweep();
         // A copy, since what the table keeps must not lead to the draft.

@@ -31,8 +31,6 @@ final class ReadRecords {
 
     private final WeakTable<AddedFields.Known> longerObjects = new WeakTable<>();
 
-    private final WeakTable<ObjectReading.At> sources = new WeakTable<>();
-
     ReadRecords(Class<?> type) throws IllegalAccessException {
         List<Field> others = Stream.of(type.getDeclaredFields())
                 .filter(field -> !Modifier.isStatic(field.getModifiers())
@@ -49,16 +47,6 @@ final class ReadRecords {
     void addLonger(Object record, AddedFields.Known fields) {
         longerObjects.sweep();
         longerObjects.put(record, fields);
-    }
-
-    /** Only for one that was stored with more than it has a place for, even if that was empty. */
-    void addSource(Object record, ObjectReading.At source) {
-        sources.sweep();
-        sources.put(record, source);
-    }
-
-    ObjectReading.@Nullable At sourceOf(Object record) {
-        return sources.get(record);
     }
 
     AddedFields.@Nullable Known fieldsIfLonger(Object record) {
@@ -106,8 +94,6 @@ final class ReadRecords {
     }
 
     void addCopy(Object original, Object copy) {
-        ObjectReading.At source = sourceOf(original);
-        if (source != null) addSource(copy, source);
         AddedFields.Known fields = fieldsIfLonger(original);
         if (fields != null) addLonger(copy, fields);
         else if (has(original)) add(copy);

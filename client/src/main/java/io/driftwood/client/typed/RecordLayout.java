@@ -9,6 +9,7 @@ import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.ref.WeakReference;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -47,6 +48,7 @@ final class RecordLayout {
     /** A new object's fields. Programs count on it to have all those of its type's first declaration, which may be a newer one. */
     private final AddedFields.Known made;
 
+    final List<Component> places;
     private final List<Component> originalPlaces;
     private final MethodHandle decoder;
     private final MethodHandle encoder;
@@ -68,7 +70,7 @@ final class RecordLayout {
         this.type = type;
         shape = RecordShape.of(type);
         isImmutable = type.isAnnotationPresent(Immutable.class);
-        List<Component> places = Component.layOut(shape.declarations);
+        places = Component.layOut(shape.declarations);
         slots = shape.members.stream()
                 .map(member -> Slot.of(member, places.get(member.position()), forms.apply(member.position())))
                 .toList();
@@ -101,8 +103,8 @@ final class RecordLayout {
     }
 
     /** See {@link Schema#isFlat}. */
-    boolean isFlat() {
-        return mergedSlots.isEmpty() && made.equals(known);
+    boolean isFlat(Object value) {
+        return mergedSlots.isEmpty() && made.equals(known) && shape.origins.of(value) == null;
     }
 
     private static int rowLength(List<Component> places, ToIntFunction<Component> field) {
@@ -138,8 +140,7 @@ final class RecordLayout {
     }
 
     /** If the object has more than the record has a place for, the record's {@link Origin} is remembered. */
-    Object decode(View view, Lists missed, @Nullable EntryName entry, Driftwood heap) {
-        Lists lists = mergedSlots.isEmpty() ? missed : missed.forReading(ObjectPlace.of(heap, view, entry));
+    Object decode(View view, Lists lists, Driftwood heap) {
         long stamp = Origins.stamp();
         Object record;
         try {
@@ -151,13 +152,7 @@ final class RecordLayout {
         if (isLonger && made.isExceededBy(view)) shape.read.addLonger(record, AddedFields.Known.in(view));
         shape.origins.sweep();
         boolean hasAdded = isLonger && hasAddedFields(view);
-        boolean hasMore = hasAdded || (shape.mayHaveMoreInside(stamp) && hasMoreIn(view, Structure.Nulls.COUNT));
-        if (isLonger || hasMore) {
-            ObjectReading reading =
-                    lists.reading != null ? lists.reading : new ObjectReading(ObjectPlace.of(heap, view, entry));
-            shape.read.addSource(record, reading.at(InnerPath.TOP));
-        }
-        if (hasMore) {
+        if (hasAdded || (shape.mayHaveMoreInside(stamp) && hasMoreIn(view, Structure.Nulls.COUNT))) {
             AddedFields added = hasAdded ? AddedFields.of(view, known) : null;
             shape.origins.remember(
                     record, new Origin(type, componentsWithMore(view, lists), added, new WeakReference<>(heap)));
@@ -176,19 +171,28 @@ final class RecordLayout {
 
     /** The record as a new object of this type number, with its lists as parts, and whatever more it was read with. */
     Draft draft(Object value, int number, Driftwood heap) {
+        return draft(value, number, heap, made);
+    }
+
+    /** The same, with at least the fields of the object that it replaces. An empty one shows that a newer program may have cleared it. */
+    Draft draftInPlaceOf(View old, Object value, int number, Driftwood heap) {
+        return draft(value, number, heap, made.orMore(AddedFields.Known.in(old)));
+    }
+
+    private Draft draft(Object value, int number, Driftwood heap, AddedFields.Known least) {
         Origin origin = originOf(value, heap);
         AddedFields added = origin == null ? null : origin.added();
         return fill(
                 added == null
-                        ? Draft.of(number, made.refCount(), made.longCount(), made.bytesCount())
-                        : added.draft(known),
+                        ? Draft.of(number, least.refCount(), least.longCount(), least.bytesCount())
+                        : added.draft(known, least),
                 value,
                 origin);
     }
 
     /** A record that the program constructed, with the fields that a newer program has added to an object of this type. */
     Draft draftOver(View old, Object value) {
-        return fill(AddedFields.of(old, known).draft(known), value, null);
+        return fill(AddedFields.of(old, known).draft(known, known), value, null);
     }
 
     /**
@@ -211,14 +215,18 @@ final class RecordLayout {
         return true;
     }
 
+    /** Whether the object has added fields, even empty ones. */
     boolean isExceededBy(View object) {
         return known.isExceededBy(object);
     }
 
-    /** Whether the object's added fields are not those that a record was read with. An object may have lost them by being cleared. */
-    boolean hasOtherAddedFields(Object read, View old) {
+    AddedFields addedIn(View object) {
+        return AddedFields.of(object, known);
+    }
+
+    AddedFields addedTo(Object read, int number) {
         Origin origin = shape.origins.of(read);
-        return !AddedFields.of(old, known).isSameAs(origin == null ? null : origin.added());
+        return origin == null || origin.added() == null ? AddedFields.none(number) : origin.added();
     }
 
     /** Whether it has only the handles of a value, whose bytes tell if there is one. */
@@ -265,7 +273,7 @@ final class RecordLayout {
         Origin origin = shape.origins.of(value);
         int at = slot.member().position();
         if (origin == null || at >= origin.components().size()) return flattened;
-        return slot.merge(origin.components().get(at), flattened);
+        return slot.merge(origin.components().get(at), flattened, new ArrayList<>());
     }
 
     /** Whether an object of this type has anything that its record would not show. */

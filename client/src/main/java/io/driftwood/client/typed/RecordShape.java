@@ -214,7 +214,9 @@ final class RecordShape {
         Origin origin = origins.of(record);
         if (origin == null) return new Flattened(read, record, Arrays.asList(plain));
         origin.checkFitsNested();
-        return new Flattened(read, record, Components.of(known).over(origin.components(), Arrays.asList(plain), true));
+        // An origin is no stored value, so whatever replaces a part of it loses nothing.
+        List<?> whole = Components.of(known).over(origin.components(), Arrays.asList(plain), true, new ArrayList<>());
+        return new Flattened(read, record, whole);
     }
 
     /** An older program wrote fewer components, and a later one may have written more. */
@@ -230,15 +232,8 @@ final class RecordShape {
         if (plain.size() > declarations.size()
                 || known.hasHiddenValues(plain)
                 || (mayHaveMoreInside(stamp) && Components.of(known).hasMore(plain, Structure.Nulls.COUNT)))
-            remember(record, plain);
+            origins.remember(record, new Origin(type, plain, null, null));
         return record;
-    }
-
-    private void remember(Object record, List<?> plain) {
-        origins.remember(record, new Origin(type, plain, null, null));
-        if (plain instanceof Located found) read.addSource(record, found.at);
-        ObjectReading.At original = plain instanceof Flattened copied ? copied.source() : null;
-        if (original != null) read.addSource(record, original);
     }
 
     /** Spares most reads the search. It takes the {@link Origins#stamp} from before the components were read. */

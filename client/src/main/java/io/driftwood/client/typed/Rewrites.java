@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.driftwood.client.Deferred;
 import io.driftwood.client.Draft;
-import io.driftwood.client.Driftwood;
 import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Transaction;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,17 +22,16 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>An object that takes another's place gets the other's fields beyond those that its record has, unless that record was read.
- *       Then it must have its own, and the same ones if it is {@link Placing put back}.
+ *       Then it must have its own, and is a {@link Replacement}.
  *   <li>A field that can hold more than this program sees is merged with what it held, by the rules of its {@link Structure}.
  *   <li>That needs the old value, whose reading the commit validates. To set a field never blocks. So if the attempt has yet to read the
  *       object, the write keeps its place, and gets its merged value when that has come. Reads of the object wait for it.
  * </ol>
  */
 final class Rewrites implements Deferred {
-    final Placing.Pending displacements = new Placing.Pending();
-
     private final Transaction tx;
-    private final Driftwood heap;
+    private final Exchanges exchanges;
+    private final ObjectReplacements objects;
     private final Function<View, @Nullable RecordLayout> layouts;
 
     /** For each field, what its latest write that had to wait has stored. Guarded by the transaction, as its own writes are. */
@@ -41,28 +40,26 @@ final class Rewrites implements Deferred {
     private record Target(long object, int position) {}
 
     /** @param layouts gives an object's, or null if this program has none for its type */
-    Rewrites(Transaction tx, Driftwood heap, Function<View, @Nullable RecordLayout> layouts) {
-        this.heap = heap;
+    Rewrites(Transaction tx, Exchanges exchanges, Function<View, @Nullable RecordLayout> layouts) {
         this.tx = tx;
+        this.exchanges = exchanges;
+        objects = new ObjectReplacements(tx);
         this.layouts = layouts;
     }
 
-    void set(Handle<?> handle, Class<?> type, Slot slot, @Nullable Object value) {
-        Ref object = handle.ref();
-        Placing placing = new Placing(displacements, ObjectPlace.of(heap, object, handle.entry()), true);
+    void set(Ref object, Class<?> type, Slot slot, @Nullable Object value) {
         // This runs the application's code, which may wait for the loop, and the loop needs the monitor.
-        Object written = placing.place(slot, slot.flatten(value));
+        Object written = slot.flatten(value);
         if (object.isPending()) {
             // It has to wait only if an untyped call gave the new object another's list.
             CompletableFuture<@Nullable Object> stored = storedIn(object, type, slot);
             Object old = hasCome(stored) ? stored.join() : tx.await(stored);
-            slot.storePlain(slot.merge(old, written), new Writes(tx, object));
-        } else {
-            synchronized (tx.monitor()) {
-                setPlain(object, type, slot, written);
-            }
+            store(object, slot, old, written);
+            return;
         }
-        placing.accept();
+        synchronized (tx.monitor()) {
+            setPlain(object, type, slot, written);
+        }
     }
 
     private void setPlain(Ref object, Class<?> type, Slot slot, @Nullable Object written) {
@@ -71,13 +68,19 @@ final class Rewrites implements Deferred {
         CompletableFuture<@Nullable Object> stored =
                 earlier == null || hasCome(earlier) ? storedIn(object, type, slot) : earlier;
         if (hasCome(stored)) {
-            slot.storePlain(slot.merge(stored.join(), written), new Writes(tx, object));
+            store(object, slot, stored.join(), written);
             return;
         }
         Writes writes = new Writes(tx, tx.keep(object));
         // The body may go on to change an array that it has written.
         Object copy = PlainValues.copyOf(written);
-        CompletableFuture<@Nullable Object> merged = stored.<@Nullable Object>thenApply(old -> slot.merge(old, copy));
+        CompletableFuture<@Nullable Object> merged = stored.<@Nullable Object>thenApply(old -> {
+            List<Replacement> found = new ArrayList<>();
+            Object value = slot.merge(old, copy, found);
+            exchanges.adding(found).run();
+            return value;
+        });
+        exchanges.waitFor(merged);
         CompletableFuture<?> isSet =
                 tx.setLater(object, () -> slot.storePlain(written, writes), merged.thenApply(value -> () -> {
                     if (value != copy) slot.storePlain(value, writes);
@@ -85,6 +88,14 @@ final class Rewrites implements Deferred {
         waiting.put(
                 new Target(object.id(), slot.member().position()),
                 isSet.<@Nullable Object>thenApply(done -> merged.join()));
+    }
+
+    private void store(Ref object, Slot slot, @Nullable Object old, @Nullable Object written) {
+        List<Replacement> found = new ArrayList<>();
+        Object merged = slot.merge(old, written, found);
+        Runnable exchange = exchanges.adding(found);
+        slot.storePlain(merged, new Writes(tx, object));
+        exchange.run();
     }
 
     private static boolean isOf(@Nullable RecordLayout layout, Class<?> type) {
@@ -104,10 +115,7 @@ final class Rewrites implements Deferred {
 
     /** Gives null if there is nothing to keep, and so seldom has to read the value's handles. */
     private CompletableFuture<@Nullable Object> storedIn(View object, Slot slot) {
-        return slot.hasMoreIn(object, Structure.Nulls.COUNT) ? plainIn(object, slot) : completedFuture(null);
-    }
-
-    private CompletableFuture<@Nullable Object> plainIn(View object, Slot slot) {
+        if (!slot.hasMoreIn(object, Structure.Nulls.COUNT)) return completedFuture(null);
         Ref list = slot.listIn(object);
         if (list == null) return completedFuture(slot.plainIn(object, index -> index));
         return tx.readAsync(list, Lists.ALONE)
@@ -122,107 +130,44 @@ final class Rewrites implements Deferred {
         }
     }
 
-    @Override
-    public void committed() {
-        displacements.commit();
-    }
-
-    /** The fields of an object that is to take another's place, or null if it inherits nothing. */
-    CompletableFuture<@Nullable Draft> replacing(
-            View old, @Nullable EntryName entry, RecordLayout layout, Object value) {
+    /**
+     * The fields of an object that is to take another's place, or null if that has nothing more.
+     *
+     * @param asRead gives them for a record that was read
+     */
+    CompletableFuture<@Nullable Draft> replacing(View old, RecordLayout layout, Object value, Supplier<Draft> asRead) {
+        if (old.type() < TypeRegistry.FIRST_NUMBER) return completedFuture(null);
         RecordLayout oldLayout = layouts.apply(old);
-        boolean isSameType = isOf(oldLayout, layout.type);
-        Structure.Nulls nulls = isSameType ? Structure.Nulls.COUNT : Structure.Nulls.IGNORE;
-        boolean hasMore =
-                old.type() >= TypeRegistry.FIRST_NUMBER && (oldLayout == null || oldLayout.hasMoreIn(old, nulls));
-        if (!hasMore && !ObjectReading.hasAnyBegun()) return completedFuture(null);
-        if (hasMore && !isSameType)
+        if (!isOf(oldLayout, layout.type)) {
+            if (oldLayout != null && !oldLayout.hasMoreIn(old, Structure.Nulls.IGNORE)) return completedFuture(null);
             throw Structure.wouldLose("a " + RecordShape.nameOf(layout.type) + " cannot replace " + old
                     + ", which has more than this program knows of");
-        Placing placing = new Placing(displacements, ObjectPlace.of(heap, old, entry), false);
-        ObjectReading.At source = layout.shape.read.sourceOf(value);
-        Arrival arrival = placing.arrivalOf(source, InnerPath.TOP);
-        CompletableFuture<@Nullable Draft> draft = completedFuture(null);
-        if (hasMore && !layout.shape.read.has(value)) {
-            draft = inheriting(old, layout, value, placing);
-        } else {
-            boolean isPutBack = isSameType && arrival == Arrival.PUT_BACK;
-            if (isPutBack && layout.hasOtherAddedFields(value, old))
-                throw Structure.mayBeStale(layout.type.getSimpleName());
-            List<@Nullable Object> written = new ArrayList<>();
-            for (Slot slot : layout.mergedSlots) {
-                Object plain = layout.plainOf(slot, value);
-                // What is within a record that is moved goes with it.
-                written.add(isPutBack || source == null ? placing.place(slot, plain) : plain);
-            }
-            if (hasMore) draft = checkCovers(old, layout, value, written);
         }
-        CompletableFuture<?> checked =
-                isSameType && arrival == Arrival.UNSURE ? checkDoubt(old, entry, layout, value) : completedFuture(null);
-        return draft.<@Nullable Object, @Nullable Draft>thenCombine(checked, (made, none) -> {
-            placing.accept();
-            return made;
-        });
-    }
+        if (!layout.isExceededBy(old) && !layout.hasMoreIn(old, Structure.Nulls.COUNT)) return completedFuture(null);
 
-    private CompletableFuture<@Nullable Draft> inheriting(
-            View old, RecordLayout layout, Object value, Placing placing) {
-        Draft draft = layout.draftOver(old, value);
-        CompletableFuture<@Nullable Draft> merged = completedFuture(draft);
+        boolean wasRead = layout.shape.read.has(value);
+        if (wasRead && !layout.coversAddedFields(value, old))
+            throw Structure.wasReadWithLess(layout.type.getSimpleName());
+        Draft draft = wasRead ? asRead.get() : layout.draftOver(old, value);
+        List<Replacement> within = new ArrayList<>();
+        CompletableFuture<List<Replacement>> found = completedFuture(within);
         for (Slot slot : layout.mergedSlots) {
             // This runs the application's code, so it does not wait to be run on the loop.
-            Object written = placing.place(slot, layout.plainOf(slot, value));
-            merged = merged.<@Nullable Object, @Nullable Draft>thenCombine(storedIn(old, slot), (same, stored) -> {
-                if (stored != null) slot.storePlain(slot.merge(stored, written), new RecordLayout.DraftSink(draft));
-                return draft;
-            });
-        }
-        return merged;
-    }
-
-    /** See {@link Arrival#UNSURE}. */
-    private CompletableFuture<?> checkDoubt(View old, @Nullable EntryName entry, RecordLayout layout, Object read) {
-        boolean areFieldsAlike = layout.slots.stream()
-                .allMatch(slot ->
-                        slot.isMerged() || slot.mayBeIn(old, slot.member().valueIn(read)));
-        var likeness = completedFuture(
-                new Likeness(areFieldsAlike, layout.isExceededBy(old) && layout.hasOtherAddedFields(read, old)));
-        for (Slot slot : layout.mergedSlots) {
-            Object written = layout.plainOf(slot, read);
-            likeness = likeness.<@Nullable Object, Likeness>thenCombine(
-                    plainIn(old, slot), (soFar, stored) -> soFar.and(slot.structure(), stored, written));
-        }
-        return likeness.thenAccept(found -> {
-            // Outside a collection only createInPlaceOf comes here, and whoever moves a record has no need of that.
-            boolean isInDoubt = found.looksSame || entry == null;
-            if (found.hasOtherData && isInDoubt) throw Structure.mayBeStale(layout.type.getSimpleName());
-        });
-    }
-
-    /** @param hasOtherData in what this program has no place for */
-    private record Likeness(boolean looksSame, boolean hasOtherData) {
-        Likeness and(Structure structure, @Nullable Object stored, @Nullable Object written) {
-            if (!structure.looksSame(stored, written, Structure.Sight.KNOWN)) return new Likeness(false, hasOtherData);
-            boolean differs = structure.hasMore(stored, Structure.Nulls.COUNT)
-                    && !structure.looksSame(stored, written, Structure.Sight.WHOLE);
-            return new Likeness(looksSame, hasOtherData || differs);
-        }
-    }
-
-    private CompletableFuture<@Nullable Draft> checkCovers(
-            View old, RecordLayout layout, Object read, List<@Nullable Object> merged) {
-        if (!layout.coversAddedFields(read, old)) throw Structure.wasReadWithLess(layout.type.getSimpleName());
-        CompletableFuture<@Nullable Draft> checked = completedFuture(null);
-        for (int at = 0; at < merged.size(); at++) {
-            Slot slot = layout.mergedSlots.get(at);
-            Object written = merged.get(at);
-            checked = checked.<@Nullable Object, @Nullable Draft>thenCombine(storedIn(old, slot), (none, stored) -> {
-                if (Structure.hasInherited(slot.merge(stored, written), written))
+            Object written = layout.plainOf(slot, value);
+            found = found.<@Nullable Object, List<Replacement>>thenCombine(storedIn(old, slot), (same, stored) -> {
+                if (stored == null) return within;
+                Object merged = slot.merge(stored, written, within);
+                if (!wasRead) slot.storePlain(merged, new RecordLayout.DraftSink(draft));
+                else if (Structure.hasInherited(merged, written))
                     throw Structure.wasReadWithLess(layout.type.getSimpleName());
-                return none;
+                return within;
             });
         }
-        return checked;
+        if (wasRead) found = found.thenCompose(same -> objects.of(old, layout, value, draft, within));
+        return found.<@Nullable Draft>thenApply(all -> {
+            exchanges.adding(all).run();
+            return draft;
+        });
     }
 
     /** A record's fields, as writes of a transaction. */

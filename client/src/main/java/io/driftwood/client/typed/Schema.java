@@ -146,15 +146,21 @@ public final class Schema {
         return layout.imageOf(value, known.numberOf(layout));
     }
 
+    /** See {@link RecordLayout#draftInPlaceOf}. */
+    Draft encodeInPlaceOf(View old, Object value) {
+        RecordLayout layout = layoutFor(value);
+        return layout.draftInPlaceOf(old, value, number(layout), heap);
+    }
+
     /**
      * For collections: whether all that a newer program can add to such a record shows in its object's number of fields. It does not if the
-     * record holds another, or a number that reads rounded once it has been widened, or if a newer program declared it first. Nor is one flat
-     * that was read with more, since that may be out of date.
+     * record holds another, or a number that reads rounded once it has been widened, or if a newer program declared it first. Nor
+     * does it if the record was read with more.
      */
     public boolean isFlat(Object value) {
-        if (value instanceof PlainRecord plain) return plain.isFlat();
-        RecordLayout layout = layoutFor(value);
-        return layout.isFlat() && layout.shape.read.sourceOf(value) == null;
+        return value instanceof PlainRecord plain
+                ? plain.isFlat()
+                : layoutFor(value).isFlat(value);
     }
 
     /** A record from what an untyped call read. If it has lists, the call must have followed them. */
@@ -163,15 +169,11 @@ public final class Schema {
     }
 
     <T> T decode(View view, Lists lists, Class<T> expected) {
-        return decode(view, lists, expected, null);
-    }
-
-    private <T> T decode(View view, Lists lists, Class<T> expected, @Nullable EntryName foundAt) {
         if (expected == Classless.class) return expected.cast(new Classless.Found(view));
         TypeNumbers known = numbers.currentFor(view.type());
         RecordLayout layout = known.layoutOf(view.type());
         if (layout != null && expected.isAssignableFrom(layout.type))
-            return expected.cast(layout.decode(view, lists, foundAt, heap));
+            return expected.cast(layout.decode(view, lists, heap));
         checkIsNotShort(known, view);
         TypeRegistry.Entry entry = known.entryOf(view.type());
         boolean isLost = entry == null
@@ -213,19 +215,14 @@ public final class Schema {
     }
 
     <T> Snapshot<T> snapshot(Handle<T> object, View view, Lists missed) {
-        return new Snapshot<>(missed == Lists.NONE ? plainDecoder : decoderWith(missed), object, view, object.entry());
-    }
-
-    /** For an object that the read itself has found, in this entry if any. */
-    <T> Snapshot<T> found(Class<T> type, View view, Lists missed, @Nullable EntryName entry) {
-        return snapshot(Handle.inEntry(type, view.ref(), entry), view, missed);
+        return new Snapshot<>(missed == Lists.NONE ? plainDecoder : decoderWith(missed), object, view);
     }
 
     private Snapshot.Decoder decoderWith(Lists missed) {
         return new Snapshot.Decoder() {
             @Override
-            public <V> V decode(View found, Class<V> expected, @Nullable EntryName entry) {
-                return Schema.this.decode(found, missed, expected, entry);
+            public <V> V decode(View found, Class<V> expected) {
+                return Schema.this.decode(found, missed, expected);
             }
         };
     }

@@ -10,7 +10,6 @@ import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -137,22 +136,6 @@ record Slot(
         return member.type().structure().mayHaveMore();
     }
 
-    Structure structure() {
-        return member.type().structure();
-    }
-
-    InnerPath path() {
-        return InnerPath.TOP.component(member.position());
-    }
-
-    /** For one that is not merged. A list of handles is not read for this, and counts as the same. */
-    boolean mayBeIn(View view, @Nullable Object value) {
-        if (kind.takesList()) return true;
-        if (kind == Kind.NUMBER) return readLong(view) == toLong(value);
-        if (kind == Kind.REFERENCE) return Objects.equals(toRef(readReference(view)), toRef(value));
-        return Arrays.equals(readBytes(view), toBytes(value));
-    }
-
     // The rest of this group is only for a slot that is merged, and so holds a float or plain values.
 
     boolean hasMoreIn(View view, Structure.Nulls nulls) {
@@ -193,9 +176,9 @@ record Slot(
     }
 
     @Nullable
-    Object merge(@Nullable Object stored, @Nullable Object written) {
+    Object merge(@Nullable Object stored, @Nullable Object written, List<Replacement> found) {
         try {
-            return member.type().structure().merge(stored, written);
+            return member.type().structure().merge(stored, written, found);
         } catch (WrongTypeException e) {
             throw new WrongTypeException(member.label() + " cannot be written: " + e.getMessage());
         }
@@ -277,17 +260,11 @@ record Slot(
                 case STRING -> readString(view);
                 case BYTES -> readBytes(view);
                 case VALUE, VALUE_WITH_HANDLES ->
-                    member.type().restore(located(plainIn(view, i -> lists.element(view, refField, i)), lists.reading));
+                    member.type().restore(plainIn(view, i -> lists.element(view, refField, i)));
             };
         } catch (RuntimeException e) {
             throw member.cannotRead(e);
         }
-    }
-
-    private @Nullable Object located(@Nullable Object plain, @Nullable ObjectReading reading) {
-        if (plain == null || reading == null || !structure().hasMore(plain, Structure.Nulls.COUNT)) return plain;
-        return structure()
-                .withRecords(plain, path(), (record, at, inside) -> new Located(inside.apply(record), reading.at(at)));
     }
 
     private @Nullable Object readReference(View view) {

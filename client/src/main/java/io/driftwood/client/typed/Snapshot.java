@@ -15,14 +15,14 @@ public final class Snapshot<T> {
     private final T value;
 
     interface Decoder {
-        <V> V decode(View view, Class<V> expected, @Nullable EntryName entry);
+        <V> V decode(View view, Class<V> expected);
     }
 
-    Snapshot(Decoder decoder, Handle<T> handle, View view, @Nullable EntryName entry) {
+    Snapshot(Decoder decoder, Handle<T> handle, View view) {
         this.decoder = decoder;
         this.handle = handle;
         this.view = view;
-        this.value = decoder.decode(view, handle.type(), entry);
+        this.value = decoder.decode(view, handle.type());
     }
 
     public T value() {
@@ -42,7 +42,7 @@ public final class Snapshot<T> {
     public <U> @Nullable Snapshot<U> follow(Field<T, Handle<U>> field) {
         View next = view.follow(field.slot.refField());
         Handle<U> target = field.accessor.get(value);
-        return next == null || target == null ? null : new Snapshot<>(decoder, target, next, null);
+        return next == null || target == null ? null : new Snapshot<>(decoder, target, next);
     }
 
     /** The elements of a fetched list. */
@@ -58,7 +58,7 @@ public final class Snapshot<T> {
     }
 
     private <U> Snapshot<U> of(Class<U> type, View found) {
-        return new Snapshot<>(decoder, Handle.of(type, found.ref()), found, null);
+        return new Snapshot<>(decoder, Handle.of(type, found.ref()), found);
     }
 
     @Override

@@ -21,9 +21,9 @@ import org.jspecify.annotations.Nullable;
  *   <li>A map's value is merged with the one that had its key. An element of a list or a set has no name, so it is recognised only if
  *       the writer has left it as it read it.
  *   <li>A record that the writer has left as it read it keeps the components that the writer has {@link Retired}.
- *   <li>A record that is {@link Arrival#PUT_BACK put back} where it was read is refused if the newer data there has changed.
  *   <li>A record that was read has just what it was read with, from its {@link Origin} if it has one. If it lacks something that it would
- *       inherit, the write is refused: it may be another thing that is being moved here, or news of the same one.
+ *       inherit, the write is refused: it may be another thing that is being moved here, or news of the same one. Otherwise it is
+ *       listed as a {@link Replacement}, which is refused if it loses other newer data.
  *   <li>What is removed, or set to null, goes whole, since that is what the writer asked for.
  *   <li>Where it cannot be told whether something was removed or rewritten, and more was stored in it, the write is refused.
  * </ol>
@@ -55,24 +55,22 @@ interface Structure {
         return true;
     }
 
-    /** The same value, with what the visitor makes of each of its outermost records. */
-    default Object withRecords(Object plain, InnerPath at, InnerPath.RecordVisitor visitor) {
-        return plain;
-    }
-
     /** Only for a stored value that {@link #hasMore}. */
-    Object mergeWithMore(Object stored, Object written);
+    Object mergeWithMore(Object stored, Object written, List<Replacement> found);
 
-    /** @throws WrongTypeException if something would be lost */
-    default @Nullable Object merge(@Nullable Object stored, @Nullable Object written) {
-        if (written instanceof Partial partial) return complete(stored, partial);
+    /**
+     * @param found gains what the caller must give to its attempt's {@link Exchanges}
+     * @throws WrongTypeException if something would be lost
+     */
+    default @Nullable Object merge(@Nullable Object stored, @Nullable Object written, List<Replacement> found) {
+        if (written instanceof Partial partial) return complete(stored, partial, found);
         return stored == null || written == null || !hasMore(stored, Nulls.COUNT)
                 ? written
-                : mergeWithMore(stored, written);
+                : mergeWithMore(stored, written, found);
     }
 
     /** Only what holds records can be given in part. */
-    default Object complete(@Nullable Object stored, Partial written) {
+    default Object complete(@Nullable Object stored, Partial written, List<Replacement> found) {
         throw new AssertionError(this);
     }
 
@@ -122,12 +120,6 @@ interface Structure {
                 + " replaces has. To keep that, store a new record. If it is meant to go, remove the value first");
     }
 
-    static WrongTypeException mayBeStale(String record) {
-        return new WrongTypeException("this " + record + " was read with other newer data than the value it replaces"
-                + " has, and may be an earlier state of that. To keep what is stored, read it again, or store a new record. If it is meant"
-                + " to go, remove the value first");
-    }
-
     /** Whether a merge has given the written value anything but nulls. */
     static boolean hasInherited(@Nullable Object merged, @Nullable Object written) {
         if (merged == written) return false;
@@ -154,7 +146,7 @@ interface Structure {
         }
 
         @Override
-        default Object mergeWithMore(Object stored, Object written) {
+        default Object mergeWithMore(Object stored, Object written, List<Replacement> found) {
             return written;
         }
     }
@@ -189,7 +181,7 @@ interface Structure {
         }
 
         @Override
-        public Object mergeWithMore(Object stored, Object written) {
+        public Object mergeWithMore(Object stored, Object written, List<Replacement> found) {
             return round.apply(stored).equals(written) ? stored : written;
         }
     }

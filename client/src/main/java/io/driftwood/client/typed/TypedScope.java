@@ -86,7 +86,7 @@ public final class TypedScope implements Context, AutoCloseable {
     }
 
     public <T> Handle<T> keep(Handle<T> handle) {
-        return Handle.inEntry(handle.type(), scope.keep(handle.ref()), handle.entry());
+        return Handle.of(handle.type(), scope.keep(handle.ref()));
     }
 
     public <T extends Record> Handle<T> allocate(Class<T> type, T value) {
@@ -138,21 +138,14 @@ public final class TypedScope implements Context, AutoCloseable {
     }
 
     @Override
-    public <T> Snapshot<T> snapshot(View view, Class<T> type, @Nullable EntryName entry) {
-        return schema.found(type, view, await(listsOf(view)), entry);
+    public <T> Snapshot<T> snapshot(View view, Class<T> type) {
+        return schema.snapshot(Handle.of(type, view.ref()), view, await(listsOf(view)));
     }
 
     @Override
-    public <T> CompletableFuture<Snapshot<T>> snapshotAsync(View view, Class<T> type, @Nullable EntryName entry) {
-        return schema.listsAsync(view, scope.async()::read).thenApply(lists -> schema.found(type, view, lists, entry));
-    }
-
-    @Override
-    public void noteReplaced(Ref holder, @Nullable EntryName entry, @Nullable Object next) {
-        if (!ObjectReading.hasAnyBegun()) return;
-        Placing.Pending done = new Placing.Pending();
-        Placing.noteReplaced(done, ObjectPlace.of(schema.heap(), holder, entry), next);
-        done.commit();
+    public <T> CompletableFuture<Snapshot<T>> snapshotAsync(View view, Class<T> type) {
+        return schema.listsAsync(view, scope.async()::read)
+                .thenApply(lists -> schema.snapshot(Handle.of(type, view.ref()), view, lists));
     }
 
     private CompletableFuture<Lists> listsOf(View view) {
@@ -168,7 +161,7 @@ public final class TypedScope implements Context, AutoCloseable {
 
     public <T, V> void set(Handle<T> object, Field<T, V> field, @Nullable V value) {
         if (field.readsBeforeSetting(value)) update(tx -> tx.set(object, field, value));
-        else setUnread(write(object, field), object, field, value);
+        else write(object, field).set(value);
     }
 
     /** The same, as the last operation of a batch, which it commits. It is not for a field that {@link Field#readsBeforeSetting}. */
@@ -177,14 +170,7 @@ public final class TypedScope implements Context, AutoCloseable {
             throw new BadArgumentException(
                     field + " cannot be set in a batch, which could not keep what a newer program"
                             + " has stored in it. Use a transaction");
-        setUnread(new FieldWrite(schema, batch, object, numberOf(object, field), field), object, field, value);
-    }
-
-    /** A field that holds records is set like this only to null or empty. */
-    private void setUnread(FieldWrite write, Handle<?> object, Field<?, ?> field, @Nullable Object value) {
-        write.set(value);
-        if (field.slot.isMerged() && ObjectReading.hasAnyBegun())
-            Placing.noteEmptied(ObjectPlace.of(schema.heap(), object.ref(), object.entry()), field.slot);
+        new FieldWrite(schema, batch, object, numberOf(object, field), field).set(value);
     }
 
     /** Sets a field if it holds what is expected, and says whether it did. */

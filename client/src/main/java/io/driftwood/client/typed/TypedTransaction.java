@@ -55,11 +55,9 @@ public final class TypedTransaction implements Context {
                     schema.numberOf(view, field);
                     return view;
                 });
-        BiFunction<View, Lists, V> read = (view, lists) -> (V) slot.read(
-                view, slot.isMerged() ? lists.forReading(ObjectPlace.of(schema.heap(), view, object.entry())) : lists);
-        if (!slot.kind().takesList()) return found.thenApply(view -> read.apply(view, Lists.NONE));
+        if (!slot.kind().takesList()) return found.thenApply(view -> (V) slot.read(view, Lists.NONE));
         return found.thenCompose(view -> Lists.missingFrom(view, holder -> new int[] {slot.refField()}, tx::readAsync)
-                .thenApply(lists -> read.apply(view, lists)));
+                .thenApply(lists -> (V) slot.read(view, lists)));
     }
 
     private CompletableFuture<View> viewOf(Ref object, Field<?, ?> field) {
@@ -132,37 +130,34 @@ public final class TypedTransaction implements Context {
 
     /** It blocks only if lists were missed. */
     @Override
-    public <T> Snapshot<T> snapshot(View view, Class<T> type, @Nullable EntryName entry) {
+    public <T> Snapshot<T> snapshot(View view, Class<T> type) {
         CompletableFuture<Lists> missed = listsOf(view);
         boolean isReady = missed.isDone() && !missed.isCompletedExceptionally();
-        return schema.found(type, view, isReady ? missed.join() : tx.await(missed), entry);
+        return decode(view, type, isReady ? missed.join() : tx.await(missed));
     }
 
     @Override
-    public <T> CompletableFuture<Snapshot<T>> snapshotAsync(View view, Class<T> type, @Nullable EntryName entry) {
-        return schema.listsAsync(view, tx::readAsync).thenApply(missed -> schema.found(type, view, missed, entry));
-    }
-
-    @Override
-    public void noteReplaced(Ref holder, @Nullable EntryName entry, @Nullable Object next) {
-        if (ObjectReading.hasAnyBegun())
-            Placing.noteReplaced(rewrites().displacements, ObjectPlace.of(schema.heap(), holder, entry), next);
+    public <T> CompletableFuture<Snapshot<T>> snapshotAsync(View view, Class<T> type) {
+        return schema.listsAsync(view, tx::readAsync).thenApply(missed -> decode(view, type, missed));
     }
 
     /** Reads what a field of an untyped table points to, or gives null. Only that field has to stay as it is. */
     public <T> CompletableFuture<@Nullable Snapshot<T>> followAsync(
             Ref table, int field, Class<T> type, Fetch<T> fetch) {
         CompletableFuture<@Nullable View> found = schema.withTypes(tx.followAsync(table, field, fetch.path(type)));
-        EntryName entry = EntryName.inPage(table, field);
         if (!fetch.mayMissLists(type))
-            return found.thenApply(view -> view == null ? null : schema.found(type, view, Lists.NONE, entry));
+            return found.thenApply(view -> view == null ? null : decode(view, type, Lists.NONE));
         return found.thenCompose(view -> view == null
                 ? CompletableFuture.completedFuture(null)
-                : listsOf(view).thenApply(missed -> schema.found(type, view, missed, entry)));
+                : listsOf(view).thenApply(missed -> decode(view, type, missed)));
     }
 
     private CompletableFuture<Lists> listsOf(View view) {
         return Lists.missingFrom(view, schema::listFields, tx::readAsync);
+    }
+
+    private <T> Snapshot<T> decode(View view, Class<T> type, Lists missed) {
+        return schema.snapshot(Handle.of(type, view.ref()), view, missed);
     }
 
     /** Makes an object, on the shard of what the transaction changes. Until the commit, its handle works only here. */
@@ -187,32 +182,29 @@ public final class TypedTransaction implements Context {
      * @throws io.driftwood.client.WrongTypeException if that cannot be kept
      */
     public <T extends Record> Handle<T> createInPlaceOf(Handle<?> old, T value) {
-        EntryName found = old.entry();
-        EntryName entry = found == null ? null : found.forCopy();
-        Draft draft = encodeInPlaceOf(tx.await(tx.recall(old.ref())), entry, value);
-        return Handle.inEntry(typeOf(value), tx.create(draft), entry);
+        return Handle.of(typeOf(value), tx.create(encodeInPlaceOf(tx.await(tx.recall(old.ref())), value)));
     }
 
     /** For collections: the same, as the untyped calls take it, for an object that this transaction has read. */
-    public Draft encodeInPlaceOf(View old, @Nullable EntryName entry, Object value) {
-        CompletableFuture<Draft> draft = replacing(old, entry, value);
+    public Draft encodeInPlaceOf(View old, Object value) {
+        CompletableFuture<Draft> draft = replacing(old, value);
         return draft.isDone() && !draft.isCompletedExceptionally() ? draft.join() : tx.await(draft);
     }
 
-    public CompletableFuture<Draft> encodeInPlaceOfAsync(View old, @Nullable EntryName entry, Object value) {
-        return schema.withTypes(CompletableFuture.completedFuture(old))
-                .thenCompose(known -> replacing(known, entry, value));
+    public CompletableFuture<Draft> encodeInPlaceOfAsync(View old, Object value) {
+        return schema.withTypes(CompletableFuture.completedFuture(old)).thenCompose(known -> replacing(known, value));
     }
 
-    private CompletableFuture<Draft> replacing(View old, @Nullable EntryName entry, Object value) {
+    private CompletableFuture<Draft> replacing(View old, Object value) {
         if (value instanceof PlainRecord plain) return plain.draftOver(old, tx);
         return rewrites()
-                .replacing(old, entry, schema.layoutFor(value), value)
+                .replacing(old, schema.layoutFor(value), value, () -> schema.encodeInPlaceOf(old, value))
                 .thenApply(merged -> merged != null ? merged : schema.encode(value));
     }
 
     private Rewrites rewrites() {
-        return tx.deferred(null, Rewrites.class, () -> new Rewrites(tx, schema.heap(), schema::layoutOf));
+        Exchanges exchanges = Exchanges.of(tx);
+        return tx.deferred(null, Rewrites.class, () -> new Rewrites(tx, exchanges, schema::layoutOf));
     }
 
     /** A record's class is final, so it is that of its static type unless that is {@code Record} itself. */
@@ -238,7 +230,7 @@ public final class TypedTransaction implements Context {
     public <T, V> void set(Handle<T> object, Field<T, V> field, @Nullable V value) {
         Ref ref = object.ref();
         beginWrite(ref, field);
-        if (field.slot.isMerged()) rewrites().set(object, field.layout.type, schema.slotOf(field), value);
+        if (field.slot.isMerged()) rewrites().set(ref, field.layout.type, schema.slotOf(field), value);
         else field.slot.store(value, new Rewrites.Writes(tx, ref));
     }
 
