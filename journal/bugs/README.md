@@ -670,7 +670,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [large-garbage-fills-heap](large-garbage-fills-heap.md) | the collector stayed idle while large garbage filled a heap that was 29% live | fixed |
 | [large-write-deposes-leaders](large-write-deposes-leaders.md) | on a narrow link, one large write causes elections in every group of its node | **open** |
 | [lost-reference-keeps-garbage](lost-reference-keeps-garbage.md) | after a salvage, a reference to a lost object kept whatever had its slot | fixed |
-| [new-object-cannot-be-index-key](new-object-cannot-be-index-key.md) | a transaction can't make an object and index a value by it | **open** |
+| [new-object-cannot-be-index-key](new-object-cannot-be-index-key.md) | a transaction could not make an object and index a value by it | fixed |
 | [own-append-is-not-seen](own-append-is-not-seen.md) | a transaction did not see its own append, and its exception reached the caller | fixed |
 | [put-after-rejoin-escapes-commit](put-after-rejoin-escapes-commit.md) | after a rejoin, a body that had not waited for its put committed the rest | fixed |
 | [queued-sends-pass-their-deadline](queued-sends-pass-their-deadline.md) | a send with a deadline of 10 ms took 50 | fixed |

@@ -160,6 +160,7 @@ public class JavaSide {
                 case "jobs" -> HeapMap.open(schema, words[1], String.class, Job.class,
                         Index.of("order", String.class, Job::order), Index.of("side", Side.class, Job::side)).close();
                 case "berths" -> HeapSortedMap.open(schema, words[1], Berth.class, Cargo.class).close();
+                case "by-vessel" -> HeapMap.open(schema, words[1], String.class, Job.class, Index.of("vessel", Handle.class, Job::vessel)).close();
                 case "parcels" -> HeapMap.open(schema, words[1], String.class, Parcel.class, Index.derived("kilos", Long.class, Parcel::kilos)).close();
                 case "crates" -> HeapMap.open(schema, words[1], String.class, Crate.class).close();
                 case "newer-crate" -> {

@@ -265,3 +265,15 @@ def test_two_example_optimisers_side_by_side_book_no_slot_twice(java: Java, heap
     booked = [order for _, order, _ in heap.map("fleet/orders").visit() if order["voyage"]]
     assert len(booked) == said[0][0] + said[1][0] > 100
     assert all(voyage["booked"] <= voyage["capacity"] for _, voyage, _ in heap.map("fleet/voyages").visit())
+
+
+def test_a_new_object_is_a_key_in_the_transaction_that_makes_it(new_map: NewMap, scope: Scope) -> None:
+    jobs = new_map("by-vessel")
+
+    def book(tx: Transaction) -> Handle:
+        vessel = tx.create(Vessel("Larch"))
+        jobs.put(tx, "a", {"vessel": vessel})
+        assert [entry.key for entry in jobs.find(tx, "vessel", vessel)] == ["a"]
+        return vessel
+
+    assert [entry.key for entry in jobs.find(scope, "vessel", scope.transact(book))] == ["a"]

@@ -45,7 +45,7 @@ final class Engine implements Actor {
 
     final Loop loop;
     final ProgramProtocol program;
-    /** How many new objects have been given an {@link EarlyHash}. */
+    /** How many new objects have been given an {@link EarlyHash}, or a stand-in for their ids. */
     final AtomicLong earlyHashes = new AtomicLong();
 
     /** The client's, so it outlasts a program. */

@@ -43,6 +43,7 @@ final class HandleOwner {
     /** Whether that attempt has used an unconfirmed object in a way that its commit would not validate. */
     volatile boolean hasRunAhead;
 
+    private @Nullable StandInIds standIns;
     private boolean hasChosenIds;
     /** Only the loop uses it. */
     private boolean hasHadAnswer;
@@ -270,6 +271,11 @@ final class HandleOwner {
                     "until its commit, a handle has a hash only in the body of the transaction that makes its object");
         pending.earlyHash = new EarlyHash(engine.first.earlyHashes.incrementAndGet());
         return pending.earlyHash;
+    }
+
+    synchronized StandInIds standIns() {
+        if (standIns == null) standIns = new StandInIds();
+        return standIns;
     }
 
     /** This attempt's commit is about to leave, with these ids for its new objects. It may yet be planned again with others. */

@@ -244,6 +244,11 @@ class Workspace extends Readings<View> implements ImageBuilder.Maker {
         }
     }
 
+    final void checkAllDefined() {
+        if (!created.areAllDefined())
+            throw new BadArgumentException("the transaction declared an object and never defined it");
+    }
+
     byte[] image(long name) {
         if (!created.isDefined(Refs.slot(name)))
             throw new BadArgumentException("the object has been declared, but not yet defined");
@@ -344,8 +349,7 @@ class Workspace extends Readings<View> implements ImageBuilder.Maker {
         else if (received != null) addUnproven(received.giveUp());
         if (keepsChanges && (!writes.all.isEmpty() || created.count() > 0)) {
             checkMayWrite();
-            if (!created.areAllDefined())
-                throw new BadArgumentException("the transaction declared an object and never defined it");
+            checkAllDefined();
             if (!dependsOn.isEmpty() && changesRoots()) expectRoots();
             return new ChangeSet(guards, hasAdds ? Adds.fold(writes.all) : writes.all, created);
         }

@@ -1,6 +1,5 @@
 package io.driftwood.embedded;
 
-import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -16,7 +15,6 @@ import io.driftwood.client.typed.Handle;
 import io.driftwood.client.typed.HeapName;
 import io.driftwood.client.typed.Immutable;
 import io.driftwood.client.typed.Schema;
-import io.driftwood.testing.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -272,24 +270,6 @@ class IndexPathsTest extends IndexCase {
             // The map alone has over 150 leaves.
             assertTrue(calls.get() < 20, calls + " calls");
         }
-    }
-
-    record Customer(String name) {}
-
-    @Immutable
-    record Purchase(Handle<Customer> customer) {}
-
-    @Test
-    @KnownBug("new-object-cannot-be-index-key")
-    void anObjectIsAKeyInTheTransactionThatMakesIt() {
-        var byCustomer = Index.of("customer", Handle.class, Purchase::customer);
-        Program<Purchase> program = open(Purchase.class, byCustomer);
-        Handle<Customer> made = assertDoesNotThrow(() -> program.scope().transact(tx -> {
-            Handle<Customer> customer = tx.create(new Customer("Acme"));
-            program.map().put(tx, "first", new Purchase(customer));
-            return customer;
-        }));
-        assertEquals(List.of("first"), program.find(byCustomer, made));
     }
 
     @Immutable

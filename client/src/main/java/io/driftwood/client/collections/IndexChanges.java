@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>B12. A guess takes a key's leaf from memory, and commits the guards that a look-up would have left in a sound index: the leaf
  *       covers the key, has no tag, and has the entry that the map implies. So a wrong one is a conflict, and the next attempt looks.
+ *   <li>X19. A key that has a new object's handle gets that object's id only then.
  * </ul>
  */
 final class IndexChanges implements Deferred {
@@ -106,6 +107,18 @@ final class IndexChanges implements Deferred {
         List<Edit> all = edits.values();
         all.removeIf(edit -> !edit.isChange());
         if (all.isEmpty()) return Pace.DONE;
+        HandleKeys handles = HandleKeys.of(keys.shape().kind());
+        if (handles.parts().isEmpty()) return flush(all);
+        List<Long> standIns =
+                all.stream().flatMap(edit -> handles.standInsIn(edit.key)).toList();
+        if (standIns.isEmpty()) return flush(all);
+        return tx.raw().keyIds().choose(standIns).thenCompose(finalId -> {
+            all.replaceAll(edit -> new Edit(handles.withIds(edit.key, finalId), edit.had, edit.mayDiffer, edit.value));
+            return flush(all);
+        });
+    }
+
+    private CompletableFuture<?> flush(List<Edit> all) {
         BTree tree = index.tree;
         if (tree.root.isHeld()) return all.size() > MAX_GUESSES ? lookUpAndWrite(all) : guessOrLook(all);
         BTree own = new BTree(tree.schema, root, tree.type, tree.spread);

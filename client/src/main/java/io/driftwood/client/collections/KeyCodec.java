@@ -3,6 +3,7 @@ package io.driftwood.client.collections;
 import static java.util.Objects.requireNonNull;
 
 import io.driftwood.client.BadArgumentException;
+import io.driftwood.client.KeyIds;
 import io.driftwood.client.WrongTypeException;
 import io.driftwood.client.typed.Declaration;
 import io.driftwood.client.typed.DeclarationException;
@@ -137,7 +138,7 @@ record KeyCodec<K>(
         if (type.isEnum()) return ofEnum(type);
         if (type.isRecord()) return ofRecord(type, takesHandles);
         if (type == Handle.class && takesHandles)
-            return integer(Handle.class, Long.BYTES, handle -> handle.ref().id(), id -> {
+            return integer(Handle.class, Long.BYTES, handle -> KeyIds.of(handle.ref()), id -> {
                 throw new AssertionError("an index's key is never read");
             });
         throw new DeclarationException("a key cannot be a " + type.getName() + ", only a String, a byte[], a number, "

@@ -57,6 +57,7 @@ record MapStreams<K, V>(
     }
 
     <I> Stream<HeapEntry<K, V>> find(Context context, Index<V, I> index, Range<I> range) {
+        HandleKeys.of(index.codec.name()).checkKnown(context, range);
         if (schema.heap().isSnapshot() && !opened.get(context).indexes().isSound(index))
             return findByScan(context, index, range);
         return new IndexSearch<>(opened.get(context), opened.name, context, index, range, valuePath)

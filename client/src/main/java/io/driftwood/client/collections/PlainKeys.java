@@ -1,6 +1,7 @@
 package io.driftwood.client.collections;
 
 import io.driftwood.client.BadArgumentException;
+import io.driftwood.client.KeyIds;
 import io.driftwood.client.Ref;
 import io.driftwood.client.typed.HeapType;
 import io.driftwood.client.typed.HeapType.Form;
@@ -59,7 +60,7 @@ record PlainKeys(HeapType type, KeyCodec<Object> codec) {
                 Object.class,
                 name,
                 meaning,
-                (key, out) -> write(simple, stored.toJava(key instanceof Ref ref ? ref.id() : key), out),
+                (key, out) -> write(simple, stored.toJava(key instanceof Ref ref ? KeyIds.of(ref) : key), out),
                 in -> stored.toPlain(simple.reader().apply(in)));
     }
 

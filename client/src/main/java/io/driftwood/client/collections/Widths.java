@@ -29,7 +29,7 @@ record Widths(KeyCodec<?> own, IndexDeclaration heaps) {
     }
 
     /** A record's key is those of its simple parts, one after another. A record with no components has none. */
-    private static List<String> partsOf(String kinds) {
+    static List<String> partsOf(String kinds) {
         return List.of(kinds.replaceAll("[(),]", " ").strip().split(" +", -1));
     }
 
@@ -86,7 +86,7 @@ record Widths(KeyCodec<?> own, IndexDeclaration heaps) {
         out.raw(bytes, 0, bytes.length);
     }
 
-    private static KeyCodec<?> codecOf(String kind) {
+    static KeyCodec<?> codecOf(String kind) {
         return KeyCodec.named(kind.replace("enum", "String").replace("Handle", "Long"))
                 .orElseThrow();
     }

@@ -35,6 +35,7 @@ import io.driftwood.client.internal.transactions.CommitForecast;
 import io.driftwood.client.internal.transactions.Committer;
 import io.driftwood.client.internal.transactions.Contention;
 import io.driftwood.client.internal.transactions.Contention.Contender;
+import io.driftwood.client.internal.transactions.KeyBlanks;
 import io.driftwood.client.internal.watches.ReadSet;
 import io.driftwood.client.internal.watches.WatchTable;
 import io.driftwood.platform.Actor;
@@ -99,6 +100,7 @@ public final class ProgramProtocol implements Actor {
     private final Migrator migrator;
     private final AdminClient admin;
     private final ProgramRoots roots;
+    public final KeyBlanks keyBlanks;
     private final Committer committer;
     private final Contention contention;
     private final ChannelTable channels;
@@ -158,6 +160,7 @@ public final class ProgramProtocol implements Actor {
 
         var pools = new BlankPools(loop, dispatcher, locators, roots);
         contention = new Contention(loop, dispatcher, selector, forwarding);
+        keyBlanks = new KeyBlanks(loop, dispatcher, selector, forwarding, pools, contention);
         committer = new Committer(
                 loop,
                 dispatcher,

@@ -15,11 +15,15 @@ import java.util.TreeMap;
 
 /** X1: gets a blank for each of a transaction's new objects, from the pools if it can, and otherwise by leases of its own. */
 abstract class BlankOrder implements BlankPools.RefillWaiter {
+    static final CallFailure CLOSED = new CallFailure(CallFailure.Kind.CLOSED, "the transaction's scope has closed");
+    static final CallFailure SPENT = new CallFailure(
+            CallFailure.Kind.CONFLICT, "its commit had to be planned again, and a new object's id was a key already");
     static final CallFailure TOO_LATE =
             CallFailure.refused("the transaction has used up its own deadline, and was not committed");
     private static final int MAX_LEASED = Limit.RESERVED_OBJECTS.max();
 
     private final BlankPools pools;
+    private final NewObjects created;
 
     final RootSet rootSet;
 
@@ -35,11 +39,18 @@ abstract class BlankOrder implements BlankPools.RefillWaiter {
     /** @param blanks those that have been taken already and never sent, and NULL for the rest */
     BlankOrder(BlankPools pools, NewObjects created, RootSet rootSet, long[] blanks) {
         this.pools = pools;
-
+        this.created = created;
         this.rootSet = rootSet;
         this.blanks = blanks;
         sizeClasses = new byte[blanks.length];
-        for (int name = 0; name < blanks.length; name++) sizeClasses[name] = (byte) created.sizeClass(name);
+        for (int name = 0; name < blanks.length; name++) {
+            sizeClasses[name] = (byte) created.sizeClass(name);
+            if (isKept(name)) blanks[name] = created.keptBlank(name);
+        }
+    }
+
+    private boolean isKept(int name) {
+        return created.keptBlank(name) != Refs.NULL;
     }
 
     /** Where an object's blank is to come from, or NONE if it is to have none. */
@@ -63,7 +74,7 @@ abstract class BlankOrder implements BlankPools.RefillWaiter {
         boolean hasAll = true;
         for (int name = 0; name < blanks.length; name++) {
             int shard = shardOf(name);
-            if (Refs.shard(blanks[name]) == shard) continue;
+            if (Refs.shard(blanks[name]) == shard || isKept(name)) continue;
             blanks[name] = pools.take(shard, sizeClasses[name], rootSet);
             hasAll &= blanks[name] != Refs.NULL;
         }
@@ -98,11 +109,12 @@ abstract class BlankOrder implements BlankPools.RefillWaiter {
 
     /**
      * Only if no request can have filled or posted them, and the root set is about to be released. It still has them, and would keep
-     * alive the objects that other transactions make of them.
+     * alive the objects that other transactions make of them. One whose id has been a key stands for no other object (X19).
      */
     final void giveBack() {
         if (rootSet.isReleased()) return;
-        for (int name = blanks.length - 1; name >= 0; name--) pools.giveBack(blanks[name], sizeClasses[name]);
+        for (int name = blanks.length - 1; name >= 0; name--)
+            if (!isKept(name)) pools.giveBack(blanks[name], sizeClasses[name]);
     }
 
     private void leaseTheRest() {
