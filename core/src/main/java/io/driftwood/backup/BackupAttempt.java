@@ -1,5 +1,7 @@
 package io.driftwood.backup;
 
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
 import io.driftwood.backup.BackupStep.Kind;
 import io.driftwood.backup.Manifest.ShardFile;
 import io.driftwood.platform.Loop;
@@ -8,47 +10,39 @@ import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.ShardEntry;
 import io.driftwood.wire.ClusterStatus;
 import io.driftwood.wire.Reader;
-import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** One pass through the steps that this package describes. */
 final class BackupAttempt {
     private static final long MAX_TOKEN = 1_000_000_000_000_000_000L;
-    /** From one read of a shard to the next, the round trip included. It keeps a node under 64 MB a second for each. */
-    private static final long READ_GAP_NS = 2_000_000;
-
-    private static final long POLL_NS = 20_000_000;
-    /** How often to ask a member that has not come to the cut, which may never be committed. */
-    private static final int MAX_POLLS = 500;
-
-    /** Twice this is well within the time after which a {@link BackupSource} gives up. */
-    private static final long KEEP_EVERY_NS = 4_000_000_000L;
 
     /** One shard's share of the attempt. */
     private static final class Part {
         final int shard;
-        final String leader;
+        /** Its members' addresses, beginning with that of the leader. */
+        final List<String> members;
+
         final String source;
-        final CRC32C checksum = new CRC32C();
-        final CompletableFuture<Boolean> copied = new CompletableFuture<>();
+        String leader;
         long index;
         int term;
-        long chunks;
-        long bytes;
-        int polls;
-        boolean wasReadLately;
 
-        Part(int shard, String leader, String source) {
+        @Nullable
+        CompletableFuture<?> ended;
+
+        Part(int shard, List<String> members, String source) {
             this.shard = shard;
-            this.leader = leader;
+            this.members = members;
             this.source = source;
+            leader = members.getFirst();
         }
     }
 
@@ -60,11 +54,11 @@ final class BackupAttempt {
     private final Map<String, Integer> failedCopies;
 
     private final long token;
-    private final List<Part> parts = new ArrayList<>();
-    private final ReadWindow window = new ReadWindow();
+    private final Map<Integer, Part> parts = new LinkedHashMap<>();
     private String name = "";
     private ClusterMap map = ClusterMap.EMPTY;
     private boolean wasTooSlow;
+    private boolean hasCut;
     private boolean isOver;
 
     BackupAttempt(
@@ -97,14 +91,8 @@ final class BackupAttempt {
                 .thenCompose(_ -> forEach(this::release))
                 .thenCompose(_ -> ask(null, AdminCommand.BACKUP, ""))
                 .thenAccept(this::checkSameShards)
-                .thenRun(this::keepCopiesSoon)
-                .thenCompose(_ -> forEach(this::copy))
-                .thenApply(_ -> new Manifest(
-                        name,
-                        map,
-                        parts.stream()
-                                .map(part -> new ShardFile(part.shard, part.bytes, (int) part.checksum.getValue()))
-                                .toList()));
+                .thenCompose(_ -> copy())
+                .thenApply(files -> new Manifest(name, map, files));
     }
 
     private void choose(ClusterStatus status) {
@@ -115,21 +103,34 @@ final class BackupAttempt {
                     .filter(each -> each.id() == shard && each.leader() != 0)
                     .findFirst()
                     .orElseThrow(() -> new BackupException("shard " + shard + " has no leader"));
-            parts.add(new Part(shard, addressOf(group.leader()), sourceOf(group)));
+            parts.put(shard, new Part(shard, likelyLeadersOf(group), sourceOf(group)));
         }
         destination.begin(status.bytes());
     }
 
     /** The follower after the leader, so that each node of a trio is copied from once; unless another has failed less often. */
     private String sourceOf(ClusterStatus.Group group) {
-        Stream<Integer> followers = group.members().stream()
-                .filter(member -> member.state() == ClusterStatus.MemberState.FOLLOWER && !map.isSlow(member.node()))
-                .map(ClusterStatus.Member::node)
-                .sorted(Comparator.comparingLong(node -> Integer.toUnsignedLong(node - group.leader())));
-        return Stream.concat(followers, Stream.of(group.leader()))
+        return Stream.concat(followersOf(group).filter(node -> !map.isSlow(node)), Stream.of(group.leader()))
                 .map(this::addressOf)
                 .min(Comparator.comparingInt(address -> failedCopies.getOrDefault(address, 0)))
                 .orElseThrow();
+    }
+
+    private List<String> likelyLeadersOf(ClusterStatus.Group group) {
+        Stream<Integer> others =
+                group.members().stream().map(ClusterStatus.Member::node).filter(node -> map.node(node) != null);
+        return Stream.of(Stream.of(group.leader()), followersOf(group), others)
+                .flatMap(nodes -> nodes)
+                .distinct()
+                .map(this::addressOf)
+                .toList();
+    }
+
+    private static Stream<Integer> followersOf(ClusterStatus.Group group) {
+        return group.members().stream()
+                .filter(member -> member.state() == ClusterStatus.MemberState.FOLLOWER)
+                .map(ClusterStatus.Member::node)
+                .sorted(Comparator.comparingLong(node -> Integer.toUnsignedLong(node - group.leader())));
     }
 
     private String addressOf(int node) {
@@ -145,12 +146,22 @@ final class BackupAttempt {
                 .toList();
     }
 
+    /** The status may be a second old, and beside a restart some lead has nearly always moved in that time. So each member is tried. */
     private CompletableFuture<?> cut(Part part) {
-        return ask(part.leader, new BackupStep(part.shard, Kind.CUT, token, holdMs))
-                .thenAccept(answer -> {
-                    part.index = answer.i64();
-                    part.term = answer.i32();
-                });
+        hasCut = true;
+        CompletableFuture<Reader> cut = cutAt(part, part.leader);
+        for (String other : part.members.subList(1, part.members.size()))
+            cut = cut.exceptionallyCompose(first -> cutAt(part, other).exceptionallyCompose(_ -> failedFuture(first)));
+        return cut.thenAccept(answer -> {
+            part.index = answer.i64();
+            part.term = answer.i32();
+        });
+    }
+
+    private CompletableFuture<Reader> cutAt(Part part, String member) {
+        if (isOver) return failedFuture(new BackupException("the attempt is over"));
+        part.leader = member;
+        return ask(member, new BackupStep(part.shard, Kind.CUT, token, holdMs));
     }
 
     private CompletableFuture<?> release(Part part) {
@@ -171,61 +182,21 @@ final class BackupAttempt {
         if (latest.protocol() != map.protocol()) throw new BackupException("an upgrade was finished meanwhile");
     }
 
-    private CompletableFuture<?> copy(Part part) {
-        window.add(() -> read(part));
-        return part.copied;
-    }
-
-    /** Among many shards on a slow link, a member may wait so long for its next read that it would give the backup up. */
-    private void keepCopiesSoon() {
-        parts.forEach(part -> part.wasReadLately = false);
-        loop.schedule(KEEP_EVERY_NS, () -> {
-            if (isOver) return;
-            for (Part part : parts) {
-                if (part.wasReadLately || part.copied.isDone()) continue;
-                var _ = ask(part.source, new BackupStep(part.shard, Kind.KEEP, token));
-            }
-            keepCopiesSoon();
-        });
-    }
-
-    private void read(Part part) {
-        if (isOver) return;
-        part.wasReadLately = true;
-        long askedNs = loop.nanoTime();
-        var _ = ask(part.source, new BackupStep(part.shard, Kind.READ, token, part.index, part.term, part.chunks))
-                .thenAccept(answer -> take(part, answer, askedNs))
-                .whenComplete((_, failure) -> {
-                    if (failure == null || isOver) return;
-                    failedCopies.merge(part.source, 1, Integer::sum);
-                    part.copied.completeExceptionally(failure);
-                });
-    }
-
-    private void take(Part part, Reader answer, long askedNs) {
-        if (isOver) return;
-        long tookNs = loop.nanoTime() - askedNs;
-        boolean hasBegun = answer.bool();
-        boolean isLast = answer.bool();
-        int chunks = answer.i32();
-        byte[] bytes = answer.rest();
-        if (!hasBegun && ++part.polls > MAX_POLLS)
-            throw new BackupException("the member of shard " + part.shard + " on " + part.source + " does not keep up");
-        if (chunks > 0) destination.append(part.shard, bytes);
-        part.checksum.update(bytes);
-        part.chunks += chunks;
-        part.bytes += bytes.length;
-        window.answered(tookNs, chunks > 0);
-        if (isLast) part.copied.complete(true);
-        else
-            loop.schedule(part.chunks > 0 ? Math.max(0, askedNs + READ_GAP_NS - loop.nanoTime()) : POLL_NS, () -> {
-                var _ = copy(part);
-            });
+    private CompletableFuture<List<ShardFile>> copy() {
+        return new BackupCopy(loop, this::ask, destination, token, map.protocol())
+                .run(
+                        parts.values().stream()
+                                .map(part -> new BackupCopy.Cut(part.shard, part.source, part.index, part.term))
+                                .toList(),
+                        copied -> {
+                            var _ = end(Objects.requireNonNull(parts.get(copied.shard())));
+                        },
+                        lost -> failedCopies.merge(lost.source(), 1, Integer::sum));
     }
 
     /** Completes when all have, or as soon as one fails. */
     private CompletableFuture<?> forEach(Function<Part, CompletableFuture<?>> step) {
-        CompletableFuture<?>[] each = parts.stream().map(step).toArray(CompletableFuture<?>[]::new);
+        CompletableFuture<?>[] each = parts.values().stream().map(step).toArray(CompletableFuture<?>[]::new);
         CompletableFuture<?> all = CompletableFuture.allOf(each);
         for (CompletableFuture<?> one : each) {
             var _ = one.whenComplete((_, failure) -> {
@@ -251,10 +222,21 @@ final class BackupAttempt {
         return wasTooSlow;
     }
 
+    /** Until then it has cost the cluster nothing. */
+    boolean hasCut() {
+        return hasCut;
+    }
+
     /** Lets the members' files go. One that does not hear of that gives up by itself. */
     CompletableFuture<?> end() {
         isOver = true;
-        return forEach(part ->
-                ask(part.source, new BackupStep(part.shard, Kind.END, token)).handle((_, _) -> true));
+        return forEach(this::end);
+    }
+
+    private CompletableFuture<?> end(Part part) {
+        if (part.ended == null)
+            part.ended = ask(part.source, new BackupStep(part.shard, Kind.END, token))
+                    .handle((_, _) -> true);
+        return part.ended;
     }
 }

@@ -20,6 +20,9 @@ public final class BackupRun {
     /** For so long an attempt that meets another backup does not count. A view server may be taking one at any time. */
     private static final long MAX_QUEUED_NS = 30 * 60_000_000_000L;
 
+    /** Nor, for so long, does one that fails before it has cut. As a node stops or comes back, some shard is often between leaders. */
+    private static final long MAX_UNSETTLED_NS = 30_000_000_000L;
+
     /** The way to the cluster. */
     public interface Nodes {
         /**
@@ -53,6 +56,9 @@ public final class BackupRun {
 
     private long beganNs;
 
+    /** When the latest attempt that cut or met another backup was over, or else when the backup began. */
+    private long settledNs;
+
     public BackupRun(Loop loop, Nodes nodes) {
         this.loop = loop;
         this.nodes = nodes;
@@ -62,6 +68,7 @@ public final class BackupRun {
     public CompletableFuture<Manifest> take(Destination destination) {
         failedCopies.clear();
         beganNs = loop.nanoTime();
+        settledNs = beganNs;
         return attempt(destination, MAX_ATTEMPTS);
     }
 
@@ -77,7 +84,9 @@ public final class BackupRun {
         if (!(cause instanceof BackupException)) return failedFuture(cause);
         String why = String.valueOf(cause.getMessage());
         boolean isQueued = why.endsWith(BackupSource.BUSY) && loop.nanoTime() - beganNs < MAX_QUEUED_NS;
-        int left = isQueued ? had : had - 1;
+        if (failed.hasCut() || isQueued) settledNs = loop.nanoTime();
+        boolean isFree = failed.hasCut() ? failed.wasTooSlow() && holdMs < MAX_HOLD_MS : isQueued || isUnsettled();
+        int left = isFree ? had : had - 1;
         if (left == 0) return failedFuture(cause);
         if (failed.wasTooSlow()) holdMs = Math.min(MAX_HOLD_MS, 2 * holdMs);
         destination.retrying(why);
@@ -85,6 +94,10 @@ public final class BackupRun {
         // Two that each got some of the members would otherwise meet again.
         loop.schedule(PAUSE_NS + (isQueued ? loop.random().nextLong(PAUSE_NS) : 0), () -> paused.complete(true));
         return paused.thenCompose(_ -> attempt(destination, left));
+    }
+
+    private boolean isUnsettled() {
+        return loop.nanoTime() - settledNs < MAX_UNSETTLED_NS;
     }
 
     static Throwable causeOf(Throwable failure) {

@@ -9,35 +9,48 @@ import io.driftwood.raft.Replication;
 import io.driftwood.raft.log.LogPosition;
 import io.driftwood.storage.CheckpointReader;
 import io.driftwood.storage.Storage;
+import io.driftwood.storage.StoredCheckpoint;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** A node's side of a backup, for the members on one of its loops. */
 public final class BackupSource {
     static final String BUSY = "another backup is under way, or was until a moment ago";
 
-    /** A command that has been killed must not keep a file, or the next backup waiting, for long. */
-    private static final long LAPSE_NS = 15_000_000_000L;
+    /**
+     * A command that has been killed must not keep a file, or the next backup waiting, for long. The seconds are counted one by one, so
+     * that a pause of this node is not taken for the command's silence.
+     */
+    private static final int LAPSE_SECONDS = 15;
 
+    private static final long SECOND_NS = 1_000_000_000L;
     private static final long MAX_HOLD_MS = 1000;
     private static final int ANSWER_BYTES = 128 << 10;
 
     private static final class Reading {
-        final long token;
         final CutCopy copy;
         /** The chunks of the latest answer, which may have been lost, and the number of the first. */
         final List<byte[]> chunks = new ArrayList<>();
 
         long first;
-        long askedNs;
 
-        Reading(long token, CutCopy copy) {
-            this.token = token;
+        @Nullable
+        CheckpointReader file;
+
+        int silentSeconds;
+
+        Reading(CutCopy copy) {
             this.copy = copy;
+        }
+
+        void closeFile() {
+            if (file != null) file.close();
+            file = null;
         }
     }
 
@@ -50,6 +63,7 @@ public final class BackupSource {
         this.storage = storage;
         this.replication = replication;
         this.loop = loop;
+        replication.resumeCuts().forEach(this::begin);
     }
 
     public void handle(AdminRequest request) {
@@ -58,8 +72,14 @@ public final class BackupSource {
             request.refuse("that is no step of a backup");
             return;
         }
+        Reading reading = byShard.get(step.shard());
+        if (reading != null && reading.copy.token() != step.token()) reading = null;
+        if (reading != null) reading.silentSeconds = 0;
         switch (step.kind()) {
-            case EXPECT -> expect(step, request);
+            case EXPECT -> {
+                if (reading == null) expect(step, request);
+                else request.answerText("");
+            }
             case CUT -> {
                 LogPosition cut = replication.cut(
                         step.shard(), step.token(), MILLISECONDS.toNanos(Math.min(MAX_HOLD_MS, step.numbers()[0])));
@@ -69,74 +89,75 @@ public final class BackupSource {
             case RELEASE ->
                 replication.release(
                         step.shard(), step.token(), stoodStill -> request.answer(out -> out.bool(stoodStill)));
-            case READ -> read(step, request);
-            case KEEP -> {
-                Reading reading = byShard.get(step.shard());
-                if (reading != null && reading.token == step.token()) reading.askedNs = loop.nanoTime();
-                request.answerText("");
-            }
+            case READ, FETCH -> read(new Read(step, request), reading);
+            case KEEP -> request.answerText("");
             case END -> {
-                Reading reading = byShard.get(step.shard());
-                if (reading != null && reading.token == step.token()) end(step.shard(), reading);
+                if (reading != null) end(reading);
                 request.answerText("");
             }
         }
     }
 
     private void expect(BackupStep step, AdminRequest request) {
-        Reading before = byShard.get(step.shard());
-        if (before != null) {
-            if (before.token == step.token()) request.answerText("");
-            else request.refuse(BUSY);
+        if (byShard.containsKey(step.shard())) {
+            request.refuse(BUSY);
             return;
         }
-        CutCopy copy = replication.expectCut(step.shard());
+        CutCopy copy = replication.expectCut(step.shard(), step.token());
         if (copy == null) {
             request.refuse("it has no member of the shard");
             return;
         }
-        var reading = new Reading(step.token(), copy);
-        reading.askedNs = loop.nanoTime();
-        byShard.put(step.shard(), reading);
-        endWhenForsaken(step.shard(), reading);
+        begin(copy);
         request.answerText("");
     }
 
-    private void endWhenForsaken(int shard, Reading reading) {
-        long leftNs = reading.askedNs + LAPSE_NS - loop.nanoTime();
-        if (leftNs <= 0) end(shard, reading);
-        else loop.schedule(leftNs, () -> endWhenForsaken(shard, reading));
+    private void begin(CutCopy copy) {
+        var reading = new Reading(copy);
+        byShard.put(copy.group(), reading);
+        endWhenForsaken(reading);
     }
 
-    private void end(int shard, Reading reading) {
-        if (byShard.remove(shard, reading)) reading.copy.close();
+    private void endWhenForsaken(Reading reading) {
+        if (reading.silentSeconds++ == LAPSE_SECONDS) end(reading);
+        else if (byShard.get(reading.copy.group()) == reading) loop.schedule(SECOND_NS, () -> endWhenForsaken(reading));
     }
 
-    private void read(BackupStep step, AdminRequest request) {
-        Reading reading = byShard.get(step.shard());
-        if (reading == null || reading.token != step.token()) {
-            request.refuse("it has restarted, or has given the backup up");
+    private void end(Reading reading) {
+        if (!byShard.remove(reading.copy.group(), reading)) return;
+        reading.closeFile();
+        reading.copy.close();
+    }
+
+    private void read(Read read, @Nullable Reading reading) {
+        if (reading == null) {
+            read.lost("it has lost the cut in a restart, or has given the backup up");
             return;
         }
         // S6: the member would try its disk again for ever.
         if (storage.trouble() != null) {
-            request.refuse("it " + storage.trouble());
+            read.lost("it " + storage.trouble());
             return;
         }
-        reading.askedNs = loop.nanoTime();
-        switch (reading.copy.stateOf(step.numbers()[0], (int) step.numbers()[1])) {
-            case CutCopy.Awaited _ ->
-                request.answer(out -> out.bool(false).bool(false).i32(0));
-            case CutCopy.Writing _ ->
-                request.answer(out -> out.bool(true).bool(false).i32(0));
-            case CutCopy.Failed failed -> request.refuse("its member " + failed.why());
-            case CutCopy.Ready ready -> answer(reading, ready.reader(), step.numbers()[2], request);
+        CutCopy.State state = reading.copy.stateOf(read.index(), read.term());
+        if (!(state instanceof CutCopy.Ready)) reading.closeFile();
+        switch (state) {
+            case CutCopy.Awaited _ -> read.notYet(false);
+            case CutCopy.Writing _ -> read.notYet(true);
+            case CutCopy.Failed failed -> read.lost("its member " + failed.why());
+            case CutCopy.Ready ready -> answer(read, reading, ready.checkpoint());
         }
     }
 
-    private static void answer(Reading reading, CheckpointReader file, long first, AdminRequest request) {
-        if (first == reading.first + reading.chunks.size()) {
-            reading.first = first;
+    private static void answer(Read read, Reading reading, StoredCheckpoint checkpoint) {
+        if (reading.file == null) {
+            reading.first = read.canResume() ? read.chunk() : 0;
+            reading.chunks.clear();
+            reading.file = checkpoint.readFrom((int) reading.first, read.position());
+        }
+        CheckpointReader file = reading.file;
+        if (read.chunk() == reading.first + reading.chunks.size()) {
+            reading.first = read.chunk();
             reading.chunks.clear();
             for (int bytes = 0; bytes < ANSWER_BYTES; ) {
                 Reader chunk = file.poll();
@@ -145,9 +166,47 @@ public final class BackupSource {
                 reading.chunks.add(chunk.rest());
             }
         }
-        if (first != reading.first) request.refuse("those chunks are not the next");
-        else
-            request.answer(
-                    out -> out.bool(true).bool(file.isDone()).list(reading.chunks, (chunk, to) -> to.bytes(chunk)));
+        if (file.damage() != null) read.lost("its member has a damaged checkpoint: " + file.damage());
+        else if (read.chunk() != reading.first) read.lost("those chunks are not the next");
+        else read.answer(checkpoint.salt(), file.position(), true, file.isDone(), reading.chunks);
+    }
+
+    /** A {@link BackupStep.Kind#READ} or a {@link BackupStep.Kind#FETCH}. */
+    private record Read(BackupStep step, AdminRequest request) {
+        boolean canResume() {
+            return step.kind() == BackupStep.Kind.FETCH;
+        }
+
+        long index() {
+            return step.numbers()[0];
+        }
+
+        int term() {
+            return (int) step.numbers()[1];
+        }
+
+        long chunk() {
+            return step.numbers()[2];
+        }
+
+        long position() {
+            return canResume() ? step.numbers()[3] : 0;
+        }
+
+        void lost(String why) {
+            if (canResume()) request.answer(out -> out.string(why));
+            else request.refuse(why);
+        }
+
+        void notYet(boolean hasBegun) {
+            answer(0, 0, hasBegun, false, List.of());
+        }
+
+        void answer(long file, long nextPosition, boolean hasBegun, boolean isLast, List<byte[]> chunks) {
+            request.answer(out -> {
+                if (canResume()) out.string("").i64(file).i64(nextPosition);
+                out.bool(hasBegun).bool(isLast).list(chunks, (chunk, to) -> to.bytes(chunk));
+            });
+        }
     }
 }

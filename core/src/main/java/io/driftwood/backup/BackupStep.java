@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What a backup asks of one member, in the words {@code SHARD KIND TOKEN NUMBER...}. The token is the attempt's. A repeat gets the same answer. */
 record BackupStep(int shard, Kind kind, long token, long... numbers) {
+    static final int FETCH_SINCE_PROTOCOL = 12;
+
     enum Kind {
         /** To the member that is to be copied. */
         EXPECT(0),
@@ -17,6 +19,12 @@ record BackupStep(int shard, Kind kind, long token, long... numbers) {
         RELEASE(0),
         /** {@code INDEX TERM CHUNK}: answers {@code hasBegun:bool isLast:bool}, and a list of the chunks from that one on that are ready. */
         READ(3),
+        /**
+         * {@code INDEX TERM CHUNK POSITION}, in place of {@link #READ} since {@link #FETCH_SINCE_PROTOCOL}. It can go on after the member's
+         * restart, and is never refused. It answers {@code whyLost:string}, and if that is empty {@code file:i64 nextPosition:i64} and
+         * what a read does.
+         */
+        FETCH(4),
         /** The copy is still wanted, though its next read must wait for its turn. */
         KEEP(0),
         END(0);

@@ -12,8 +12,9 @@ final class ReadWindow {
 
     private int size = 3;
     private int inFlight;
+    private long latestNs;
 
-    /** Starts the read in its turn. */
+    /** Starts the read in its turn. It must then {@link #leave}, once. */
     void add(Runnable read) {
         waiting.add(read);
         startWhatFits();
@@ -21,10 +22,19 @@ final class ReadWindow {
 
     /** @param hadData an empty answer comes quickly over any link */
     void answered(long tookNs, boolean hadData) {
-        inFlight--;
+        if (hadData) latestNs = tookNs;
         if (tookNs > MAX_WAIT_NS) size = Math.max(1, size - 1);
         else if (hadData && tookNs < MAX_WAIT_NS / 2 && !waiting.isEmpty()) size++;
+    }
+
+    void leave() {
+        inFlight--;
         startWhatFits();
+    }
+
+    /** A read that has taken so long is waiting for its node, and not for the link. */
+    long overdueNs() {
+        return 2 * Math.max(MAX_WAIT_NS, latestNs);
     }
 
     private void startWhatFits() {

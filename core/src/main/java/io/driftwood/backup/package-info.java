@@ -12,6 +12,8 @@
  *   <li><b>Check the map.</b> A shard that has opened meanwhile may have objects that the others point to, so the run begins again.
  *   <li><b>Copy.</b> Each of those followers writes a checkpoint at just the cut (K2), and the run reads it through the node's {@link
  *       io.driftwood.backup.BackupSource}. A checkpoint has the shard's locks, outbox and moves, so no message in flight is needed.
+ *       The member keeps it across a restart (K3), and the {@link io.driftwood.backup.BackupCopy} goes on where it was. If it has been
+ *       lost, the run begins again.
  *   <li>The {@link io.driftwood.backup.Manifest} is saved last, and makes the files a backup.
  * </ol>
  *

@@ -1,16 +1,16 @@
 package io.driftwood.raft;
 
 import io.driftwood.raft.log.LogPosition;
-import io.driftwood.raft.log.RaftLog;
-import io.driftwood.storage.CheckpointReader;
 import io.driftwood.storage.DiskBudget;
+import io.driftwood.storage.KeptCuts;
+import io.driftwood.storage.Storage;
 import io.driftwood.storage.StoredCheckpoint;
 import io.driftwood.wire.Reader;
 import org.jspecify.annotations.Nullable;
 
 /**
- * K2. One member's state at a cut. It is an ordinary checkpoint, which begins at just that entry, and whose file is kept until it has
- * been read. So a slow reader costs no memory, and later checkpoints do not displace it.
+ * K2, K3. One member's state at a cut. It is an ordinary checkpoint, which begins at just that entry, and whose file is kept until this
+ * is closed. So a slow reader costs no memory, and neither later checkpoints nor a restart displace it.
  */
 public final class CutCopy implements AutoCloseable {
     /** How far it has got. */
@@ -19,88 +19,115 @@ public final class CutCopy implements AutoCloseable {
     /** The member has not applied the cut yet. */
     public record Awaited() implements State {}
 
-    public record Writing(long index) implements State {}
+    public record Writing() implements State {}
 
-    public record Ready(StoredCheckpoint checkpoint, CheckpointReader reader) implements State {}
+    public record Ready(StoredCheckpoint checkpoint) implements State {}
 
     /** @param why the rest of a sentence about the member */
-    public record Failed(long index, String why) implements State {}
+    public record Failed(String why) implements State {}
 
-    private final RaftLog log;
-    private final Applier applier;
-    private final DiskBudget budget;
+    private final int group;
+    private final long token;
+    private final @Nullable Member member;
+    private final Storage storage;
     private State state = new Awaited();
+
+    /** The cut that the state is of, or 0. */
+    private long takenIndex;
 
     /** 0 until the reader knows which cut it wants. Until then each one displaces the last. */
     private long wantedIndex;
 
     private boolean isClosed;
 
-    CutCopy(RaftLog log, Applier applier, DiskBudget budget) {
-        this.log = log;
-        this.applier = applier;
-        this.budget = budget;
-        applier.checkpointer().listenForCuts(new Listener());
+    CutCopy(int group, long token, @Nullable Member member, Storage storage) {
+        this.group = group;
+        this.token = token;
+        this.member = member;
+        this.storage = storage;
+        if (member != null) member.applier().checkpointer().listenForCuts(new Listener());
+    }
+
+    /** After a restart. A checkpoint that was not finished is begun again as the member's replay passes the cut. */
+    static CutCopy resume(KeptCuts.Cut kept, @Nullable Member member, Storage storage) {
+        var copy = new CutCopy(kept.group(), kept.token(), member, storage);
+        copy.wantedIndex = kept.index();
+        StoredCheckpoint found = kept.checkpoint() == null ? copy.current() : kept.checkpoint();
+        if (found != null && found.index() == kept.index()) copy.become(kept.index(), new Ready(found));
+        return copy;
+    }
+
+    public int group() {
+        return group;
+    }
+
+    public long token() {
+        return token;
     }
 
     private final class Listener implements Checkpointer.CutListener {
-        private long latestIndex;
-
         @Override
         public boolean wants(long index) {
-            return !isClosed && index > latestIndex && (wantedIndex == 0 || index == wantedIndex);
+            return !isClosed && index > takenIndex && (wantedIndex == 0 || index == wantedIndex);
         }
 
         @Override
         public void begun(long index) {
-            latestIndex = index;
-            become(new Writing(index));
+            become(index, new Writing());
         }
 
         @Override
         public void ended(@Nullable StoredCheckpoint checkpoint) {
-            if (!(state instanceof Writing writing)) return;
+            if (!(state instanceof Writing)) return;
             become(
+                    takenIndex,
                     checkpoint == null
-                            ? new Failed(writing.index, "could not write a checkpoint. Its disk may be short of room")
-                            : new Ready(checkpoint, checkpoint.read()));
+                            ? new Failed("could not write a checkpoint. Its disk may be short of room")
+                            : new Ready(checkpoint));
         }
     }
 
-    private void become(State next) {
-        if (state instanceof Ready ready) ready.reader.close();
+    private void become(long index, State next) {
+        takenIndex = index;
         state = next;
+        keep(index, next instanceof Ready ready ? ready.checkpoint : null);
+    }
+
+    private void keep(long index, @Nullable StoredCheckpoint checkpoint) {
+        storage.cuts().keep(new KeptCuts.Cut(group, token, index, checkpoint));
     }
 
     /** Of the cut with this index and term, which together name one entry. */
     public State stateOf(long index, int term) {
         wantedIndex = index;
-        long takenIndex = switch (state) {
-            case Awaited _ -> 0;
-            case Writing writing -> writing.index;
-            case Ready ready -> ready.checkpoint.index();
-            case Failed failed -> failed.index;
-        };
-        if (takenIndex != index)
-            return applier.appliedIndex() > index ? new Failed(index, "has passed the cut") : new Awaited();
-        if (state instanceof Ready ready) {
-            String why = fault(ready, term);
-            if (why != null) become(new Failed(index, why));
+        if (takenIndex != index) {
+            if (member == null || member.applier().appliedIndex() > index) return new Failed("has passed the cut");
+            state = new Awaited();
+            takenIndex = 0;
+            keep(index, null);
+        } else if (state instanceof Ready ready) {
+            String why = fault(ready.checkpoint, term);
+            if (why != null) become(index, new Failed(why));
         }
         return state;
     }
 
-    private @Nullable String fault(Ready ready, int term) {
-        if (LogPosition.read(Reader.of(ready.checkpoint.metadata())).term() != term)
+    private @Nullable String fault(StoredCheckpoint checkpoint, int term) {
+        if (LogPosition.read(Reader.of(checkpoint.metadata())).term() != term)
             return "has another leader's entry in place of the cut";
-        if (ready.checkpoint != log.checkpoint() && budget.pressure() == DiskBudget.Pressure.URGENT)
+        if (checkpoint != current() && storage.budget().pressure() == DiskBudget.Pressure.URGENT)
             return "needed the room on its disk before the copy had been read";
-        return ready.reader.damage() == null ? null : "has a damaged checkpoint: " + ready.reader.damage();
+        return null;
+    }
+
+    private @Nullable StoredCheckpoint current() {
+        return member == null ? null : member.log().checkpoint();
     }
 
     @Override
     public void close() {
         isClosed = true;
-        become(new Awaited());
+        state = new Awaited();
+        storage.cuts().forget(group);
     }
 }

@@ -22,10 +22,11 @@ public final class CheckpointReader implements AutoCloseable {
     private boolean closed;
     private boolean endsTooSoon;
 
-    CheckpointReader(CheckpointStore store, StoredCheckpoint checkpoint) {
+    CheckpointReader(CheckpointStore store, StoredCheckpoint checkpoint, int chunk, long position) {
         this.store = store;
         this.checkpoint = checkpoint;
         decoder = new ChunkDecoder(checkpoint.file());
+        nextOffset = decoder.skipTo(chunk, position, store.pageBytes);
         readAhead();
     }
 
@@ -51,6 +52,11 @@ public final class CheckpointReader implements AutoCloseable {
             readAhead();
         }
         return null;
+    }
+
+    /** How many bytes of the file the chunks before the next one take. */
+    public long position() {
+        return decoder.position();
     }
 
     /** Whether the last chunk has been handed out. */

@@ -19,16 +19,30 @@ final class ChunkDecoder {
     private int chunkFilled;
     private int chunksDone;
     private long fedBytes;
+    private long position;
     private @Nullable String damage;
 
     ChunkDecoder(CheckpointFile file) {
         this.file = file;
     }
 
+    /** Before the first page, which must then be the one at the offset that this returns. */
+    long skipTo(int chunks, long chunksBytes, int pageBytes) {
+        chunksDone = chunks;
+        position = chunksBytes;
+        fedBytes = (FileFormat.STAMP_BYTES + position) / pageBytes * pageBytes;
+        return fedBytes;
+    }
+
+    /** How many bytes the chunks that are done take. */
+    long position() {
+        return position;
+    }
+
     /** Call first, and whenever {@link #next} has returned null. The page is in use until it does so again. */
     void feed(ByteBuffer next) {
         page = next;
-        pageAt = fedBytes == 0 ? FileFormat.STAMP_BYTES : 0;
+        pageAt = (int) Math.max(0, FileFormat.STAMP_BYTES + position - fedBytes);
         if (fedBytes == 0 ? !format.hasStamp(next, file.name()) : fedBytes >= file.bytes()) fail();
         fedBytes += next.limit();
     }
@@ -55,6 +69,7 @@ final class ChunkDecoder {
         headerFilled = 0;
         chunkFilled = 0;
         chunksDone++;
+        position += CHUNK_HEADER_BYTES + length;
         return true;
     }
 

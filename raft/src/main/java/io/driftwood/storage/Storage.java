@@ -47,6 +47,7 @@ public final class Storage {
     private final FilePool segmentFiles;
     private final NamedRecords records;
     private final CheckpointStore checkpoints;
+    private final KeptCuts cuts;
     private final IntHashSet releasing = new IntHashSet();
     private final EndRecord end;
     private final SharedLog log;
@@ -125,6 +126,8 @@ public final class Storage {
             CheckpointFile file = group.summary.checkpoint();
             if (file != null) unusedCheckpoints.remove(file.name());
         });
+        cuts = new KeptCuts(records);
+        cuts.recover((group, file) -> retain(group, file, unusedCheckpoints));
         unusedCheckpoints.forEach(file -> checkpoints.files.giveBack(file, FilePool.ANYONE));
         for (int id : quarantine.groups()) {
             if (id != Quarantine.UNKNOWN_GROUPS) groups.putIfAbsent(id, new GroupLog(this, id));
@@ -132,6 +135,22 @@ public final class Storage {
         // The latest spare checkpoint goes last, since the next checkpoint will be written over it.
         budget.takeSparesFrom(() ->
                 checkpoints.files.removeSpare(1) || segmentFiles.removeSpare(0) || checkpoints.files.removeSpare(0));
+    }
+
+    /** K3. Null if the file is gone or has another use. If it has been written over, its reader finds that out. */
+    private @Nullable StoredCheckpoint retain(int group, CheckpointFile file, List<String> unusedFiles) {
+        GroupLog owner = groups.get(group);
+        StoredCheckpoint current = owner == null ? null : owner.checkpoint();
+        if (current != null && current.salt() == file.salt()) return current.retain();
+        if (quarantine.holds(file.name()) || !unusedFiles.remove(file.name())) return null;
+        var former = new StoredCheckpoint(checkpoints, group, file);
+        former.claim();
+        former.superseded();
+        return former;
+    }
+
+    public KeptCuts cuts() {
+        return cuts;
     }
 
     public DiskBudget budget() {

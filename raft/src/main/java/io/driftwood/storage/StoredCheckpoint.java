@@ -46,9 +46,23 @@ public final class StoredCheckpoint {
 
     /** Starts reading from the first chunk. The reader goes on working after a newer checkpoint replaces this one. */
     public CheckpointReader read() {
+        return readFrom(0, 0);
+    }
+
+    /** The same, from a later chunk, and the {@link CheckpointReader#position} that a reader had before it. A wrong one shows as damage. */
+    public CheckpointReader readFrom(int chunk, long position) {
+        return new CheckpointReader(store, retain(), chunk, position);
+    }
+
+    StoredCheckpoint retain() {
         Invariants.check(users > 0, "a checkpoint is read before it is replaced or discarded");
         users++;
-        return new CheckpointReader(store, this);
+        return this;
+    }
+
+    /** It tells this file from any other, even one of the same state, which may be divided into other chunks. */
+    public long salt() {
+        return file.salt();
     }
 
     /** S10. Its file has not read back as it was written, so its group must write another. */

@@ -78,7 +78,7 @@ class CutTest {
     @Test
     void aFollowersCopyOutlastsItsLaterCheckpoints() {
         List<CutCopy> copies = new ArrayList<>();
-        cluster.node(2).deliver(replication -> copies.add(requireNonNull(replication.expectCut(group()))));
+        cluster.node(2).deliver(replication -> copies.add(requireNonNull(replication.expectCut(group(), TOKEN))));
         cut(20);
         LogPosition cut = cuts.getFirst();
         cluster.await(
@@ -86,7 +86,7 @@ class CutTest {
                 () -> requireNonNull(cluster.node(2).member()).log().checkpointIndex() > cut.index());
         var ready = (CutCopy.Ready) copies.getFirst().stateOf(cut.index(), cut.term());
         assertEquals(cut.index(), ready.checkpoint().index());
-        cluster.await(
-                "its end", () -> ready.reader().poll() != null && ready.reader().isDone());
+        var reader = ready.checkpoint().read();
+        cluster.await("its end", () -> reader.poll() != null && reader.isDone());
     }
 }

@@ -57,6 +57,7 @@ public final class SeedRunner {
             "failed: HeapFullException",
             "excused: a copy that is not whole",
             "backup: begun again",
+            "backup: went on after its source's restart",
             "backup: restored",
             "backup: opened",
             "view: given",

@@ -20,7 +20,6 @@ import io.driftwood.simulator.world.SeededRandom;
 import io.driftwood.simulator.world.SimulatedHost;
 import io.driftwood.simulator.world.SimulatedProcess;
 import io.driftwood.storage.Disk;
-import io.driftwood.testing.KnownBug;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.VersionRange;
@@ -79,7 +78,6 @@ class BackupSourcesTest extends ThreeNodeCase implements BackupRun.Destination {
 
     /** The node is the source of one shard in three, so to fetch that again would add a third at most. */
     @Test
-    @KnownBug("backup-starts-again-from-nothing")
     void aSourceThatRestartsCostsOnlyItsOwnShard() {
         fill(12);
         host.limitLink(2_000_000);

@@ -12,9 +12,11 @@ import io.driftwood.founding.FoundingDisk;
 import io.driftwood.node.SavedCluster;
 import io.driftwood.platform.Link;
 import io.driftwood.platform.Loop;
+import io.driftwood.raft.MemberStatus;
 import io.driftwood.shard.Shard;
 import io.driftwood.simulator.check.ShadowShards;
 import io.driftwood.simulator.cluster.Cluster;
+import io.driftwood.simulator.cluster.Machine;
 import io.driftwood.simulator.disk.SimulatedDisk;
 import io.driftwood.simulator.world.SeededRandom;
 import io.driftwood.simulator.world.SimulatedHost;
@@ -27,6 +29,7 @@ import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -57,6 +60,16 @@ final class BackupTaker implements BackupRun.Destination, SimulatedViewServer.So
     /** How many entries each shard had committed when the attempt first released one. */
     private Map<Integer, Long> atInstant = Map.of();
 
+    /** How many its leader had logged by then, at most. */
+    private Map<Integer, Long> loggedAtInstant = Map.of();
+
+    /** By address, the process that each node was at that instant. */
+    private final Map<String, @Nullable SimulatedProcess> processesAtInstant = new HashMap<>();
+
+    /** Whether this attempt reads so slowly that its sources restart under it. */
+    private boolean isSlow;
+
+    private boolean hasOutlastedRestart;
     private @Nullable Taken restored;
     private boolean isCutting;
     private boolean isOver;
@@ -114,13 +127,36 @@ final class BackupTaker implements BackupRun.Destination, SimulatedViewServer.So
         // The command's own machine stalls now and then, so that holds run out, and leaders change, in the middle of a
         // round.
         var due = new CompletableFuture<Boolean>();
-        process.schedule(isCutting && random.chance(10) ? random.spread(MS, 1500 * MS) : 0, () -> due.complete(true));
-        return due.thenCompose(_ -> operator.askNodeAsync(address, command, words));
+        boolean isRead = words.contains(" fetch ");
+        boolean stalls = isCutting ? random.chance(10) : isRead && isSlow && random.chance(50);
+        process.schedule(stalls ? random.spread(MS, 1500 * MS) : 0, () -> due.complete(true));
+        return due.thenCompose(_ -> operator.askNodeAsync(address, command, words))
+                .whenComplete((answer, _) -> hasOutlastedRestart |= isRead && answer != null && hasRestarted(address));
+    }
+
+    private boolean hasRestarted(String address) {
+        return cluster.machines().stream()
+                .filter(machine -> machine.host().address().equals(address))
+                .anyMatch(machine -> machine.process() != processesAtInstant.get(address));
     }
 
     private void noteInstant() {
         isCutting = false;
         atInstant = committed();
+        loggedAtInstant = new TreeMap<>(atInstant);
+        loggedAtInstant.replaceAll((shard, entries) -> entries + mostUnapplied(shard));
+        for (Machine machine : cluster.machines())
+            processesAtInstant.put(machine.host().address(), machine.process());
+    }
+
+    /** One that does not lead now will not vouch for its cut. */
+    private long mostUnapplied(int shard) {
+        return cluster.machines().stream()
+                .map(machine -> machine.member(shard))
+                .filter(member -> member != null && member.role() == MemberStatus.Role.LEADER)
+                .mapToLong(member -> member.lastIndex() - member.appliedIndex())
+                .max()
+                .orElse(0);
     }
 
     /** How many entries each shard has. */
@@ -138,6 +174,8 @@ final class BackupTaker implements BackupRun.Destination, SimulatedViewServer.So
         files = new TreeMap<>();
         atInstant = Map.of();
         isCutting = false;
+        isSlow = random.chance(50);
+        hasOutlastedRestart = false;
         beforeCut.run();
     }
 
@@ -157,15 +195,26 @@ final class BackupTaker implements BackupRun.Destination, SimulatedViewServer.So
         taken.add(new Taken(manifest, files));
         // K1, K2. It may also have what the leader had proposed by then, and nothing that came after.
         checkHas(taken.getLast(), atInstant, "a backup is not of one instant");
+        // K3. A member that has restarted has later checkpoints too.
+        loggedAtInstant.forEach((id, logged) -> {
+            long has = entriesIn(taken.getLast(), id);
+            if (has > logged)
+                world.fail("a backup has later writes", "shard " + id + " has " + has + " entries of " + logged);
+        });
+        if (hasOutlastedRestart) world.count("backup: went on after its source's restart");
         return taken.getLast();
     }
 
     void checkHas(Taken backup, Map<Integer, Long> entries, String otherwise) {
         entries.forEach((id, committed) -> {
-            Writer file = backup.files.get(id);
-            long has = file == null ? -1 : shadows.entriesIn(id, Reader.of(file.toArray()));
+            long has = entriesIn(backup, id);
             if (has < committed) world.fail(otherwise, "shard " + id + " has " + has + " entries of " + committed);
         });
+    }
+
+    private long entriesIn(Taken backup, int shard) {
+        Writer file = backup.files.get(shard);
+        return file == null ? -1 : shadows.entriesIn(shard, Reader.of(file.toArray()));
     }
 
     void end() {
