@@ -701,7 +701,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [retired-component-blocks-python](retired-component-blocks-python.md) | Python was refused a change that Java could make | fixed |
 | [widened-makes-other-field-unreadable](widened-makes-other-field-unreadable.md) | one option lifted the limit of every number | fixed |
 | [attach-gives-migrant-second-id](attach-gives-migrant-second-id.md) | `held` and `attach` could give a migrated object a second id | fixed |
-| [backup-starts-again-from-nothing](backup-starts-again-from-nothing.md) | one node's restart makes a backup copy every shard again | **open** |
+| [backup-starts-again-from-nothing](backup-starts-again-from-nothing.md) | one node's restart made a backup copy every shard again | fixed |
 | [budget-lets-two-zones-go](budget-lets-two-zones-go.md) | the chart's default budget let two zones be evicted together | fixed |
 | [changes-misses-repeated-element](changes-misses-repeated-element.md) | a set of one array was taken for a set of two | fixed |
 | [chart-backup-goes-to-emptydir](chart-backup-goes-to-emptydir.md) | a backup through the chart's admin pod went with that pod | fixed |
@@ -756,6 +756,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [view-server-keeps-withdrawn-token](view-server-keeps-withdrawn-token.md) | a view server that could not use its new credentials went on admitting a withdrawn token | fixed |
 | [views-of-another-cluster](views-of-another-cluster.md) | a command or a program took another cluster's view for its own | fixed |
 | [views-starve-backup](views-starve-backup.md) | views that followed each other kept a backup out | fixed |
+| [held-needs-memory-for-each-object](held-needs-memory-for-each-object.md) | `held` and `why` needed a Java heap that grew with the cluster's | fixed |
 | [cold-hand-back](cold-hand-back.md) | near the peak rate, calls can fail as a restarted node takes its shard back | **not fixed, and has no test** |
 | [new-leader-counts-unheard-voters](new-leader-counts-unheard-voters.md) | a new leader made a change that it could not commit | fixed |
 | [restart-hands-back-unreplayed-shards](restart-hands-back-unreplayed-shards.md) | quiet shards went back to a node that had yet to read them | fixed |

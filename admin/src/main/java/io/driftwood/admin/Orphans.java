@@ -4,23 +4,27 @@ import io.driftwood.client.typed.DeclaredNames;
 import io.driftwood.wire.HeldPage;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Refs;
-import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.IntConsumer;
+import java.util.PriorityQueue;
+import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
-import org.agrona.collections.IntArrayList;
-import org.agrona.collections.Long2LongHashMap;
-import org.agrona.collections.LongArrayList;
 
 /**
- * Finds the held objects that no root leads to, in a copy of the heap's graph that takes 20 bytes for an object and 8 for a reference.
+ * Finds the held objects that no root leads to, in a copy of the heap's graph that takes 32 bytes for an object and 8 for a reference.
  * The copy is not of one instant. So a live object that is being moved about may be listed, but no orphan is missed, since no program
  * can reach one to change it.
  */
 final class Orphans {
-    private static final int NONE = -1;
+    private static final long NONE = -1;
+
+    /** An object's facts are its size, in the low half, its type above that, and then these marks. */
+    private static final long CLAIMED = 1L << 48;
+
+    private static final long SEEN = 1L << 49;
+
+    private static final Comparator<Top> LARGEST_FIRST =
+            Comparator.comparingLong(Top::bytes).reversed().thenComparingLong(Top::ref);
 
     /**
      * An orphan that leads to others. To attach every top is to attach every orphan.
@@ -30,111 +34,136 @@ final class Orphans {
      */
     record Top(long ref, int type, long objects, long bytes) {}
 
-    private final LongArrayList pins = new LongArrayList();
-    private final LongArrayList refs = new LongArrayList();
-    private final IntArrayList types = new IntArrayList();
-    private final IntArrayList sizes = new IntArrayList();
-    private final IntArrayList edgeEnds = new IntArrayList();
-    private final LongArrayList edges = new LongArrayList();
-    private final Long2LongHashMap origins = new Long2LongHashMap(Refs.NULL);
+    /** The largest tops, in order, and the sums over all of them. */
+    record Found(List<Top> largest, long tops, long objects, long bytes) {}
+
+    private final Scratch.Longs pins;
+    private final Scratch.Longs refs;
+    private final Scratch.Longs facts;
+    private final Scratch.Longs origins;
+    private final Scratch.Longs edgeEnds;
+    private final Scratch.Longs edges;
+    private final Scratch.Longs starts;
+    private final Scratch.Longs stack;
+
+    Orphans(Scratch scratch) {
+        pins = scratch.newList();
+        refs = scratch.newList();
+        facts = scratch.newList();
+        origins = scratch.newList();
+        edgeEnds = scratch.newList();
+        edges = scratch.newList();
+        starts = scratch.newList();
+        stack = scratch.newList();
+    }
 
     /** The shards must come in order, and so must each one's pages. */
     void add(HeldPage page) {
-        for (long pin : page.pins()) pins.addLong(pin);
+        for (long pin : page.pins()) pins.add(pin);
         for (HeldPage.Item item : page.objects()) {
-            refs.addLong(item.ref());
-            types.addInt(item.type());
-            sizes.addInt(item.bytes());
-            for (long edge : item.edges()) edges.addLong(edge);
-            edgeEnds.addInt(edges.size());
-            if (item.origin() != Refs.NULL) origins.put(item.ref(), item.origin());
+            refs.add(item.ref());
+            facts.add(((long) item.type() << Integer.SIZE) | item.bytes());
+            origins.add(item.origin());
+            for (long edge : item.edges()) edges.add(edge);
+            edgeEnds.add(edges.size());
         }
     }
 
-    /** The largest first. */
-    List<Top> tops(LongPredicate isHeld) {
-        BitSet rooted = new BitSet();
-        pins.forEachOrderedLong(pin -> flood(indexOf(pin), rooted, _ -> {}));
+    /** Call it once. */
+    Found find(LongPredicate isHeld, int mostListed) {
+        while (pins.size() > 0) flood(indexOf(pins.removeLast()), CLAIMED | SEEN, _ -> {});
         // No start leads to a later one. So in reverse, one that has yet to be reached is led to by nothing outside its
         // own cycle.
-        IntArrayList starts = new IntArrayList();
-        BitSet seen = (BitSet) rooted.clone();
         // A map and its index are a ring, which must be shown by the one of them that a program can open.
         for (boolean takesInnerParts : new boolean[] {false, true}) {
-            for (int object = 0; object < refs.size(); object++) {
-                if (seen.get(object) || !isHeld.test(refs.getLong(object)) || !isOwnId(object)) continue;
+            for (long object = 0; object < refs.size(); object++) {
+                if (has(object, SEEN) || !isHeld.test(refs.get(object)) || !isOwnId(object)) continue;
                 if (!takesInnerParts && isInnerPart(object)) continue;
-                starts.addInt(object);
-                flood(object, seen, _ -> {});
+                starts.add(object);
+                flood(object, SEEN, _ -> {});
             }
         }
-        List<Top> tops = new ArrayList<>();
-        for (int i = starts.size() - 1; i >= 0; i--) {
-            Top top = claim(starts.getInt(i), rooted);
-            if (top.objects() > 0) tops.add(top);
+        var largest = new PriorityQueue<>(LARGEST_FIRST.reversed());
+        long tops = 0;
+        long objects = 0;
+        long bytes = 0;
+        while (starts.size() > 0) {
+            Top top = claim(starts.removeLast());
+            if (top.objects() == 0) continue;
+            tops++;
+            objects += top.objects();
+            bytes += top.bytes();
+            largest.add(top);
+            if (largest.size() > mostListed) largest.remove();
         }
-        tops.sort(Comparator.comparingLong(Top::bytes).reversed().thenComparingLong(Top::ref));
-        return tops;
+        return new Found(largest.stream().sorted(LARGEST_FIRST).toList(), tops, objects, bytes);
     }
 
-    private Top claim(int start, BitSet claimed) {
+    private Top claim(long start) {
         long[] objectsAndBytes = new long[2];
-        flood(start, claimed, object -> {
+        flood(start, CLAIMED, object -> {
             if (isForwarder(object)) return;
             objectsAndBytes[0]++;
-            objectsAndBytes[1] += sizes.getInt(object);
+            objectsAndBytes[1] += (int) facts.get(object);
         });
-        return new Top(refs.getLong(start), types.getInt(bodyOf(start)), objectsAndBytes[0], objectsAndBytes[1]);
+        return new Top(refs.get(start), typeOf(bodyOf(start)), objectsAndBytes[0], objectsAndBytes[1]);
+    }
+
+    private int typeOf(long object) {
+        return (char) (facts.get(object) >> Integer.SIZE);
+    }
+
+    private boolean has(long object, long marks) {
+        return (facts.get(object) & marks) == marks;
     }
 
     /** False of a migrant's copy, and of the forwarder that a second move has left behind. Either would give it another id (T4). */
-    private boolean isOwnId(int object) {
-        long origin = origins.get(refs.getLong(bodyOf(object)));
-        return origin == Refs.NULL || origin == refs.getLong(object);
+    private boolean isOwnId(long object) {
+        long origin = origins.get(bodyOf(object));
+        return origin == Refs.NULL || origin == refs.get(object);
     }
 
     /** Such a part's name is its collection's, and more. */
-    private boolean isInnerPart(int object) {
-        String name = DeclaredNames.partOfCollection(types.getInt(object));
+    private boolean isInnerPart(long object) {
+        String name = DeclaredNames.partOfCollection(typeOf(object));
         return name != null && name.contains(" ");
     }
 
-    private int bodyOf(int object) {
-        int next = isForwarder(object) ? indexOf(edges.getLong(firstEdge(object))) : NONE;
+    private long bodyOf(long object) {
+        long next = isForwarder(object) ? indexOf(edges.get(firstEdge(object))) : NONE;
         return next == NONE ? object : bodyOf(next);
     }
 
-    private boolean isForwarder(int object) {
-        return types.getInt(object) == ObjectLayout.FORWARDER;
+    private boolean isForwarder(long object) {
+        return typeOf(object) == ObjectLayout.FORWARDER;
     }
 
-    private int firstEdge(int object) {
-        return object == 0 ? 0 : edgeEnds.getInt(object - 1);
+    private long firstEdge(long object) {
+        return object == 0 ? 0 : edgeEnds.get(object - 1);
     }
 
-    private void flood(int start, BitSet seen, IntConsumer each) {
-        if (start == NONE || seen.get(start)) return;
-        IntArrayList stack = new IntArrayList();
-        seen.set(start);
-        stack.pushInt(start);
-        while (!stack.isEmpty()) {
-            int object = stack.popInt();
+    private void flood(long start, long marks, LongConsumer each) {
+        reach(start, marks);
+        while (stack.size() > 0) {
+            long object = stack.removeLast();
             each.accept(object);
-            for (int edge = firstEdge(object); edge < edgeEnds.getInt(object); edge++) {
-                int target = indexOf(edges.getLong(edge));
-                if (target == NONE || seen.get(target)) continue;
-                seen.set(target);
-                stack.pushInt(target);
-            }
+            for (long edge = firstEdge(object); edge < edgeEnds.get(object); edge++)
+                reach(indexOf(edges.get(edge)), marks);
         }
     }
 
-    private int indexOf(long ref) {
-        int low = 0;
-        int high = refs.size();
+    private void reach(long object, long marks) {
+        if (object == NONE || has(object, marks)) return;
+        facts.set(object, facts.get(object) | marks);
+        stack.add(object);
+    }
+
+    private long indexOf(long ref) {
+        long low = 0;
+        long high = refs.size();
         while (low < high) {
-            int middle = (low + high) >>> 1;
-            int order = Long.compareUnsigned(refs.getLong(middle), ref);
+            long middle = (low + high) >>> 1;
+            int order = Long.compareUnsigned(refs.get(middle), ref);
             if (order == 0) return middle;
             if (order < 0) low = middle + 1;
             else high = middle;

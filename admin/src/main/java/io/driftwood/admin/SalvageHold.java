@@ -14,7 +14,6 @@ import io.driftwood.wire.Salvages;
 import io.driftwood.wire.TicketLayout;
 import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
-import java.util.List;
 
 /** H10: an operator's side of a salvage's hold. Each public method returns what to tell the operator. */
 public final class SalvageHold {
@@ -39,29 +38,35 @@ public final class SalvageHold {
     /** @param most how many orphans to list */
     public String list(int most) throws InterruptedException {
         if (!map.ancestry().isHolding()) return NOTHING;
-        Orphans orphans = new Orphans();
-        for (int shard : shards()) {
-            for (int next = HeldPage.FIRST; next != HeldPage.END; ) {
-                HeldPage page = page(shard, next);
-                orphans.add(page);
-                next = page.next();
-            }
-        }
-        List<Orphans.Top> tops = orphans.tops(map.ancestry()::isFromBeforeALoss);
-        if (tops.isEmpty()) return summary() + " A root or a ticket leads to all of them.";
+        Orphans.Found found = findOrphans(most);
+        if (found.tops() == 0) return summary() + " A root or a ticket leads to all of them.";
         var table = new Table("ORPHAN", "TYPE", "LEADS TO", "SIZE");
-        for (Orphans.Top top : tops.subList(0, Math.min(most, tops.size())))
+        for (Orphans.Top top : found.largest())
             table.row(
                     ObjectIds.format(top.ref(), map),
                     types.name(top.type()),
                     Units.count(top.objects(), "object"),
                     Units.bytes(top.bytes()));
         return summary() + "\nNo root or ticket leads to "
-                + Units.count(tops.stream().mapToLong(Orphans.Top::objects).sum(), "object") + " ("
-                + Units.bytes(tops.stream().mapToLong(Orphans.Top::bytes).sum())
+                + Units.count(found.objects(), "object") + " ("
+                + Units.bytes(found.bytes())
                 + "). Some may be ordinary garbage. These lead to the rest:\n" + table
-                + (tops.size() > most ? "And " + Units.count(tops.size() - most) + " more: see `held --all`.\n" : "")
+                + (found.tops() > most ? "And " + Units.count(found.tops() - most) + " more: see `held --all`.\n" : "")
                 + "`driftwood get REF` shows one, and `driftwood attach REF ROOT` keeps it under a named root.";
+    }
+
+    private Orphans.Found findOrphans(int mostListed) throws InterruptedException {
+        try (Scratch scratch = Scratch.usual()) {
+            Orphans orphans = new Orphans(scratch);
+            for (int shard : shards()) {
+                for (int next = HeldPage.FIRST; next != HeldPage.END; ) {
+                    HeldPage page = page(shard, next);
+                    orphans.add(page);
+                    next = page.next();
+                }
+            }
+            return orphans.find(map.ancestry()::isFromBeforeALoss, mostListed);
+        }
     }
 
     private String summary() {

@@ -57,6 +57,7 @@ public final class Why {
     private final Set<Long> unlisted = new TreeSet<>();
 
     private @Nullable Referrer best;
+    private int stepsLeft = MAX_STEPS;
     private boolean sawAll = true;
 
     /** What is said first if the object is lost, or nothing. */
@@ -82,7 +83,7 @@ public final class Why {
     /** For a lost object it finds what still leads to the reference, which is what a program would come upon. */
     private String search(long ref) {
         frontier.add(ref);
-        for (int step = 0; step < MAX_STEPS && !isExhausted() && !isNamed(best); step++) step(ref);
+        while (stepsLeft > 0 && !isExhausted() && !isNamed(best)) step(ref);
         boolean complete = sawAll && isExhausted();
         String others = Units.count(onward.size(), "other object");
         if (best != null) {
@@ -126,6 +127,7 @@ public final class Why {
     }
 
     private void step(long end) {
+        stepsLeft--;
         ArrayDeque<Long> next = frontier.isEmpty() ? indexNodes : frontier;
         List<String> targets = new ArrayList<>();
         while (!next.isEmpty() && targets.size() < TARGETS_PER_STEP) targets.add(Refs.format(next.remove()));
@@ -145,9 +147,19 @@ public final class Why {
         } else if (referrer.kind() != Referrer.Kind.OBJECT) {
             if (best == null || LASTING_FIRST.indexOf(referrer.kind()) < LASTING_FIRST.indexOf(best.kind()))
                 best = referrer;
-        } else if (referrer.holder() != end && onward.putIfAbsent(referrer.holder(), referrer) == null) {
-            (referrer.type() == StoredKeys.INDEX_NODE_TYPE ? indexNodes : frontier).add(referrer.holder());
+        } else if (referrer.holder() != end && !onward.containsKey(referrer.holder())) {
+            follow(referrer, referrer.type() == StoredKeys.INDEX_NODE_TYPE ? indexNodes : frontier);
         }
+    }
+
+    /** Each shard may name a thousand at each step, and those that no step is left for would only fill the Java heap. */
+    private void follow(Referrer referrer, ArrayDeque<Long> queue) {
+        if (queue.size() >= stepsLeft * TARGETS_PER_STEP) {
+            sawAll = false;
+            return;
+        }
+        onward.put(referrer.holder(), referrer);
+        queue.add(referrer.holder());
     }
 
     private CompletableFuture<byte[]> ask(ClusterStatus.Group shard, List<String> targets) {

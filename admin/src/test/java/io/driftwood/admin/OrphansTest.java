@@ -1,17 +1,27 @@
 package io.driftwood.admin;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.wire.HeldPage;
 import io.driftwood.wire.HeldPage.Item;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Refs;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** References below 100 stand for held objects. */
 class OrphansTest {
+    @TempDir
+    Path directory = Path.of("");
+
     private static Item object(long ref, long... edges) {
         return new Item(ref, 7, 10, Refs.NULL, edges);
     }
@@ -20,10 +30,17 @@ class OrphansTest {
         return new Item(ref, ObjectLayout.FORWARDER, 16, Refs.NULL, new long[] {target});
     }
 
-    private static List<Orphans.Top> tops(long root, Item... objects) {
-        Orphans orphans = new Orphans();
-        orphans.add(new HeldPage(HeldPage.END, new long[] {root}, new long[0], List.of(objects)));
-        return orphans.tops(ref -> ref < 100);
+    private List<Orphans.Top> tops(long root, Item... objects) {
+        return find(Long.MAX_VALUE, new long[] {root}, List.of(objects), ref -> ref < 100, Integer.MAX_VALUE)
+                .largest();
+    }
+
+    private Orphans.Found find(long heapBytes, long[] roots, List<Item> objects, LongPredicate isHeld, int most) {
+        try (var scratch = new Scratch(heapBytes, directory)) {
+            Orphans orphans = new Orphans(scratch);
+            orphans.add(new HeldPage(HeldPage.END, roots, new long[0], objects));
+            return orphans.find(isHeld, most);
+        }
     }
 
     @Test
@@ -73,11 +90,27 @@ class OrphansTest {
 
     @Test
     void aVeryLongListNeedsNoDeepStack() {
-        Orphans orphans = new Orphans();
         List<Item> list = LongStream.rangeClosed(1, 500_000)
                 .mapToObj(ref -> object(ref, ref - 1))
                 .toList();
-        orphans.add(new HeldPage(HeldPage.END, new long[0], new long[0], list));
-        assertEquals(List.of(new Orphans.Top(500_000, 7, 500_000, 5_000_000)), orphans.tops(_ -> true));
+        assertEquals(
+                List.of(new Orphans.Top(500_000, 7, 500_000, 5_000_000)),
+                find(Long.MAX_VALUE, new long[0], list, _ -> true, 10).largest());
+    }
+
+    @Test
+    void aGraphThatOutgrowsItsPartOfTheJavaHeapGoesOnInAFile() throws IOException {
+        // In threes, but for the last, which has two more.
+        List<Item> lists = LongStream.rangeClosed(1, 1_200_002)
+                .mapToObj(ref -> ref % 3 == 1 && ref < 1_200_000 ? object(ref) : object(ref, ref - 1))
+                .toList();
+        var largest = List.of(new Orphans.Top(1_200_002, 7, 5, 50), new Orphans.Top(6, 7, 3, 30));
+        assertEquals(
+                new Orphans.Found(largest, 399_999, 1_199_999, 11_999_990),
+                find(32 << 20, new long[] {3}, lists, _ -> true, 2));
+        // Only an empty one can be deleted.
+        Files.delete(directory);
+        var refusal = assertThrows(CommandException.class, () -> find(32 << 20, new long[0], lists, _ -> true, 2));
+        assertTrue(String.valueOf(refusal.getMessage()).contains("java.io.tmpdir"));
     }
 }
