@@ -775,5 +775,5 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [plain-putall-fights-itself](plain-putall-fights-itself.md) | one `putAll` of new keys was refused as an overload | fixed |
 | [deep-json-fills-stack](deep-json-fills-stack.md) | a value of 900 levels could overflow the stack, in place of being refused | fixed |
 | [stale-record-passes-for-a-move](stale-record-passes-for-a-move.md) | a record that an older program stores somewhere else could still undo a newer write | fixed |
-| [starved-leader-refuses-calls](starved-leader-refuses-calls.md) | a leader whose machine turns too slow keeps the lead while calls fail | **open** |
+| [starved-leader-refuses-calls](starved-leader-refuses-calls.md) | a leader whose machine turns too slow keeps the lead while calls fail | fixed |
 | [undo-refused-as-stale](undo-refused-as-stale.md) | some of an older program's undos were refused, which 0.2.0 stored | fixed; what its manual refuses is refused |

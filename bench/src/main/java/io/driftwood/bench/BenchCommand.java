@@ -180,7 +180,7 @@ public final class BenchCommand implements Callable<Integer> {
             LoadSpec task = step.searches() ? search(stage, step.task(), job.nodes()) : step.task();
             out.println(SecondStats.heading());
             return stage.trial(task, stats -> {
-                out.println(stats.line());
+                out.println(stats.lines());
                 return step.goesOnAfter(stats);
             });
         });
@@ -262,7 +262,7 @@ public final class BenchCommand implements Callable<Integer> {
         job.stage().recover();
         out.printf("Running at %,.0f replans/s.%n%s%n", runRate, SecondStats.heading());
         Trial trial = job.trial(runRate, warmUpS, stats -> {
-            out.println(stats.line());
+            out.println(stats.lines());
             int measuredS = stats.second() - warmUpS;
             if (measuredS == killAt && killAt > 0) killer.kill(killNode);
             if (measuredS == restartAt && restartAt > 0) killer.restart(killNode);

@@ -60,7 +60,7 @@ public final class DemoCommand implements Callable<Integer> {
     private boolean show(Job job, NodeKiller killer) throws InterruptedException {
         out.println(SecondStats.heading());
         Trial trial = job.trial(smallMachine ? 300 : 3_000, 0, stats -> {
-            out.println(stats.line());
+            out.println(stats.lines());
             if (stats.second() == seconds / 3) killer.kill(VICTIM);
             if (stats.second() == 2 * seconds / 3) killer.restart(VICTIM);
             return stats.second() < seconds;

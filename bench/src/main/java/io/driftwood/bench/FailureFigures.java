@@ -38,6 +38,7 @@ record FailureFigures(LoadDriver.Totals totals) {
         ObjectNode json = TrialFigures.MAPPER.createObjectNode();
         json.put("of_starved", sum(PlannerAccount::failedStarved)).put("of_others", ofOthers());
         json.set("kinds", TrialFigures.MAPPER.valueToTree(kinds()));
+        json.set("shards", TrialFigures.MAPPER.valueToTree(totals.tally().causes()));
         return json.set("planners", TrialFigures.MAPPER.valueToTree(planners()));
     }
 

@@ -34,7 +34,9 @@ final class Job implements LoadDriver.Observer {
     /** Garbage goes within three cycles of its death, and one may be under way. */
     private static final int DRAIN_CYCLES = 4;
 
-    private static final Duration DRAIN_PATIENCE = Duration.ofMinutes(5);
+    /** A planner that died in the audit keeps its handles for up to ten minutes. */
+    private static final Duration DRAIN_PATIENCE = Duration.ofMinutes(15);
+
     private static final Duration POLL = Duration.ofMillis(200);
 
     /** Longer than any node's figures take to reach the status. */

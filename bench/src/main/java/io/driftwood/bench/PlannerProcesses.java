@@ -4,7 +4,6 @@ import io.driftwood.admin.CommandException;
 import io.driftwood.admin.local.LocalNode;
 import io.driftwood.bench.load.Worker;
 import io.driftwood.client.Options;
-import io.driftwood.freight.Retry;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -63,9 +62,7 @@ public final class PlannerProcesses implements AutoCloseable {
         Options options = connection(List.of(args[0].split(",", -1)), args[1].isEmpty() ? null : Path.of(args[1]));
         int lingerUs = Integer.parseInt(args[4]);
         if (lingerUs >= 0) options = options.linger(Duration.of(lingerUs, ChronoUnit.MICROS));
-        // A driver bears no longer a silence. By default, one that died in the audit would hold up the drain for ten
-        // minutes.
-        options = options.lease(Retry.LIMIT).loops(Integer.parseInt(args[5]));
+        options = options.loops(Integer.parseInt(args[5]));
         Worker.serve(options.name("planner-" + ProcessHandle.current().pid()), args[2], args[3]);
     }
 

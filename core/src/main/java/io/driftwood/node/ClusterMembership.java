@@ -2,6 +2,7 @@ package io.driftwood.node;
 
 import io.driftwood.directory.ClusterIdentity;
 import io.driftwood.directory.NodeReport;
+import io.driftwood.directory.Strain;
 import io.driftwood.directory.TableSize;
 import io.driftwood.directory.coordinator.Coordinator;
 import io.driftwood.gc.coordinator.BroadcastTree;
@@ -18,6 +19,7 @@ import io.driftwood.node.MembershipMessage.ReportRequest;
 import io.driftwood.node.MembershipMessage.SizedHeartbeat;
 import io.driftwood.node.MembershipMessage.StopQuery;
 import io.driftwood.node.MembershipMessage.StopVerdict;
+import io.driftwood.node.MembershipMessage.StrainedHeartbeat;
 import io.driftwood.node.MembershipMessage.Unformed;
 import io.driftwood.node.MembershipMessage.VotersReply;
 import io.driftwood.node.MembershipMessage.VotersRequest;
@@ -222,13 +224,16 @@ final class ClusterMembership {
         if (coordinator == null) {
             heartbeats.send(this::heartbeat);
         } else {
-            coordinator.heartbeat(report(), tableSizes());
+            coordinator.heartbeat(report(), tableSizes(), self.loops.strain());
             onHeartbeatAck(coordinator.term(), self.id());
         }
     }
 
     private MembershipMessage heartbeat() {
-        return new SizedHeartbeat(report(), witness.concerning(self.id()), tableSizes());
+        Strain strain = self.loops.strain();
+        return strain.equals(Strain.NONE) || self.map().protocol() < Strain.SINCE_PROTOCOL
+                ? new SizedHeartbeat(report(), witness.concerning(self.id()), tableSizes())
+                : new StrainedHeartbeat(report(), witness.concerning(self.id()), tableSizes(), strain);
     }
 
     private List<TableSize> tableSizes() {
@@ -260,8 +265,10 @@ final class ClusterMembership {
         if (message instanceof Replaced news) salvage.replaced(news);
         if (onlyListens) return;
         String name = message instanceof Introduction peer ? peer.name() : "";
-        boolean isCall =
-                message instanceof Introduction || message instanceof Heartbeat || message instanceof SizedHeartbeat;
+        boolean isCall = message instanceof Introduction
+                || message instanceof Heartbeat
+                || message instanceof SizedHeartbeat
+                || message instanceof StrainedHeartbeat;
         // The first is on a copy (F5). The second has just started, perhaps, and must hear before its groups can
         // recover.
         if (message instanceof ReportRequest || type == MessageType.REPLICATION)
@@ -334,14 +341,10 @@ final class ClusterMembership {
             }
             case MapUpdate update -> learn(update.identity());
             case WrongCluster _, Welcome _, Replaced _ -> {} // They count only from another cluster.
-            case Heartbeat heartbeat -> {
-                onWitnessed(heartbeat.report().node().id(), heartbeat.witnessed());
-                onHeartbeat(from, heartbeat.report(), List.of());
-            }
-            case SizedHeartbeat heartbeat -> {
-                onWitnessed(heartbeat.report().node().id(), heartbeat.witnessed());
-                onHeartbeat(from, heartbeat.report(), heartbeat.tables());
-            }
+            case Heartbeat beat -> onHeartbeat(from, beat.report(), beat.witnessed(), List.of(), Strain.NONE);
+            case SizedHeartbeat beat -> onHeartbeat(from, beat.report(), beat.witnessed(), beat.tables(), Strain.NONE);
+            case StrainedHeartbeat beat ->
+                onHeartbeat(from, beat.report(), beat.witnessed(), beat.tables(), beat.strain());
             case HeartbeatAck ack -> {
                 onWitnessed(ack.coordinator(), ack.witnessed());
                 onHeartbeatAck(ack.term(), ack.coordinator());
@@ -414,13 +417,15 @@ final class ClusterMembership {
         if (itsVersion < self.map().version()) to.send(new MapUpdate(self.identity()).frame());
     }
 
-    private void onHeartbeat(Link from, NodeReport report, List<TableSize> tables) {
+    private void onHeartbeat(
+            Link from, NodeReport report, List<CommitWitness.Commit> witnessed, List<TableSize> tables, Strain strain) {
+        onWitnessed(report.node().id(), witnessed);
         sendMapIfNewer(from, report.mapVersion());
         Coordinator coordinator = coordinator();
         if (coordinator == null) {
             self.loops.main.redirect(from, Refs.DIRECTORY);
         } else {
-            coordinator.heartbeat(report, tables);
+            coordinator.heartbeat(report, tables, strain);
             absences.tell(report.node().id(), from, coordinator);
             from.send(new HeartbeatAck(
                             coordinator.term(),

@@ -1,6 +1,7 @@
 package io.driftwood.node;
 
 import io.driftwood.directory.NodeReport;
+import io.driftwood.directory.Strain;
 import io.driftwood.directory.TableSize;
 import io.driftwood.raft.MemberStatus;
 import io.driftwood.raft.log.LogPosition;
@@ -19,6 +20,8 @@ interface LoopView {
 
     /** Of the shards that it leads. */
     List<TableSize> tableSizes();
+
+    Strain strain();
 
     /** Changes when something has that the coordinator should hear of without waiting for the next heartbeat. */
     long fingerprint();
@@ -50,6 +53,7 @@ interface LoopView {
                 mapVersion(),
                 reports(),
                 tableSizes(),
+                strain(),
                 fingerprint(),
                 committed(),
                 leadsAny(),
@@ -65,6 +69,7 @@ interface LoopView {
             long mapVersion,
             List<NodeReport.MemberReport> reports,
             List<TableSize> tableSizes,
+            Strain strain,
             long fingerprint,
             SortedMap<Integer, LogPosition> committed,
             boolean leadsAny,

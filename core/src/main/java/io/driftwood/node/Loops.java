@@ -1,5 +1,6 @@
 package io.driftwood.node;
 
+import io.driftwood.directory.Strain;
 import io.driftwood.gc.GcCommandHandler;
 import io.driftwood.node.loops.FrameExchange;
 import io.driftwood.node.loops.LoopMail;
@@ -295,6 +296,10 @@ final class Loops {
 
     long fingerprint() {
         return views().mapToLong(LoopView::fingerprint).reduce(0, (print, next) -> 31 * print + next);
+    }
+
+    Strain strain() {
+        return views().map(LoopView::strain).reduce(Strain.NONE, Strain::and);
     }
 
     DiskBudget.Figures disk() {

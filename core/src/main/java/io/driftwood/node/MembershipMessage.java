@@ -4,6 +4,7 @@ import io.driftwood.directory.Absences;
 import io.driftwood.directory.ClusterIdentity;
 import io.driftwood.directory.NodeReport;
 import io.driftwood.directory.NodeSelector;
+import io.driftwood.directory.Strain;
 import io.driftwood.directory.TableSize;
 import io.driftwood.node.CommitWitness.Commit;
 import io.driftwood.salvage.Succession;
@@ -78,6 +79,16 @@ sealed interface MembershipMessage extends MessageBody {
         public void write(Writer out) {
             report.write(out.code(MembershipMessageType.SIZED_HEARTBEAT));
             out.list(witnessed, Commit::write).list(tables, TableSize::write);
+        }
+    }
+
+    /** The same from a node that is under some strain. */
+    record StrainedHeartbeat(NodeReport report, List<Commit> witnessed, List<TableSize> tables, Strain strain)
+            implements MembershipMessage {
+        @Override
+        public void write(Writer out) {
+            report.write(out.code(MembershipMessageType.STRAINED_HEARTBEAT));
+            strain.write(out.list(witnessed, Commit::write).list(tables, TableSize::write));
         }
     }
 
@@ -199,6 +210,9 @@ sealed interface MembershipMessage extends MessageBody {
             case HEARTBEAT -> new Heartbeat(NodeReport.read(in), in.list(Commit::read));
             case SIZED_HEARTBEAT ->
                 new SizedHeartbeat(NodeReport.read(in), in.list(Commit::read), in.list(TableSize::read));
+            case STRAINED_HEARTBEAT ->
+                new StrainedHeartbeat(
+                        NodeReport.read(in), in.list(Commit::read), in.list(TableSize::read), Strain.read(in));
             case HEARTBEAT_ACK -> new HeartbeatAck(in.i64(), in.i32(), in.list(Commit::read));
             case VOTERS_REQUEST -> new VotersRequest(in.i32(), in.i64());
             case VOTERS_REPLY -> new VotersReply(in.i64(), in.ints());

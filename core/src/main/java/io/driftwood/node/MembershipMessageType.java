@@ -23,7 +23,8 @@ enum MembershipMessageType implements Coded {
     REPLACED(20),
     ABSENCE_NEWS(30),
     LINK_PROBE(31),
-    SIZED_HEARTBEAT(36);
+    SIZED_HEARTBEAT(36),
+    STRAINED_HEARTBEAT(47);
 
     private static final Codes<MembershipMessageType> CODES = Codes.of(MembershipMessageType.class);
 

@@ -3,6 +3,7 @@ package io.driftwood.node;
 import io.driftwood.directory.AdminRequest;
 import io.driftwood.directory.ClusterIdentity;
 import io.driftwood.directory.NodeReport;
+import io.driftwood.directory.Strain;
 import io.driftwood.directory.TableSize;
 import io.driftwood.directory.coordinator.Coordinator;
 import io.driftwood.directory.coordinator.DirectoryHost;
@@ -369,6 +370,11 @@ final class NodeLoop implements LoopView {
     @Override
     public List<TableSize> tableSizes() {
         return groups == null ? List.of() : groups.tableSizes();
+    }
+
+    @Override
+    public Strain strain() {
+        return groups == null ? Strain.NONE : groups.meter.strain();
     }
 
     @Override

@@ -203,6 +203,17 @@ final class CreditPool {
         return (int) Math.max(1 + bytes, isQueueing(roundTripNs) ? 0 : calmBytes);
     }
 
+    /** How long it would take to answer all that the sessions want, or 0 if that is too little to be a queue. */
+    long backlogNs(long nowNs) {
+        long wantedBytes = 0;
+        for (Share share : shares) if (!isIdle(share, nowNs)) wantedBytes += share.wantedBytes;
+        return wantedBytes < UNTIMED_BYTES ? 0 : (long) (wantedBytes / usualBytesPerNs);
+    }
+
+    private boolean isIdle(Share share, long nowNs) {
+        return nowNs - share.heardNs >= IDLE_NS + 2 * roundTripNs;
+    }
+
     Bottleneck bottleneck() {
         return bottleneck;
     }
@@ -360,7 +371,7 @@ final class CreditPool {
 
     private void dropIdleShares(long nowNs) {
         for (Share share : shares) {
-            share.isListed = nowNs - share.heardNs < IDLE_NS + 2 * roundTripNs;
+            share.isListed = !isIdle(share, nowNs);
             if (!share.isListed) want(share, 0);
         }
         shares.removeIf(share -> !share.isListed);

@@ -91,6 +91,7 @@ final class RequestHandler {
     private final LockWaiters lockWaiters;
     private final CreditPool readCredit;
     private final CreditPool writeCredit;
+    private final BacklogWatch backlog;
     private final Long2ObjectHashMap<ClientConnection> clients = new Long2ObjectHashMap<>();
     private final Reader peek = new Reader();
     private final Account readAccount;
@@ -169,6 +170,7 @@ final class RequestHandler {
                 state, log, (id, claim) -> wake(id, WakeMessage.forClaim(claim).token()));
         this.readCredit = new CreditPool(beganNs);
         this.writeCredit = new CreditPool(beganNs);
+        this.backlog = new BacklogWatch(beganNs);
         this.referrers = new Referrers(state);
         this.watches = new Watches(
                 state, interpreter.tables(), context.loop(), context.budget().open(Use.WATCHES));
@@ -551,6 +553,11 @@ final class RequestHandler {
     void endTurn() {
         reads.flush();
         watches.endTurn();
+    }
+
+    boolean sampleBacklog(long nowNs) {
+        return backlog.isFallingBehind(
+                requests, Math.max(readCredit.backlogNs(nowNs), writeCredit.backlogNs(nowNs)), nowNs);
     }
 
     /** Whether reads are left over for the next turn. */

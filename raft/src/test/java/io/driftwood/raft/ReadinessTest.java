@@ -43,6 +43,16 @@ class ReadinessTest {
         assertEquals(third, cluster.leader());
     }
 
+    /** As a starved one is. It used to give up, take more writes, and try again a second later. */
+    @Test
+    void aLeaderThatIsSlowToApplyHandsOverAtTheFirstTry() {
+        first.applyNs = MILLISECONDS.toNanos(90);
+        cluster.await(
+                "a backlog", () -> status(first).lastIndex() - status(first).appliedIndex() >= 6);
+        first.deliver(Replication::transferLeaderships);
+        assertTrue(cluster.runUntil(400, () -> second.isLeading() || third.isLeading()) >= 0);
+    }
+
     @Test
     void aVoterThatIsBehindLetsAnotherBeElected() {
         fallBehind(second);

@@ -213,7 +213,7 @@ final class DialedLink extends SocketLink {
             round = null;
             String trouble = name == null ? null : name.trouble();
             if (!refusals.isEmpty()) refused(String.join("; ", refusals));
-            else if (trouble != null) context.loop.unresolved(address, trouble);
+            else if (trouble != null) context.unresolved(address, trouble);
             closed();
         }
     }
@@ -298,7 +298,7 @@ final class DialedLink extends SocketLink {
         showsWelcomedToken = !showsWelcomedToken;
         if (!context.credentials.current().token().isEmpty() && !context.helpers.isShutdown())
             context.helpers.execute(context.credentials::reload);
-        context.loop.refused(address, reason);
+        context.refused(address, reason);
     }
 
     @Override

@@ -15,12 +15,6 @@ interface LoopCallbacks {
 
     void disconnected(Link link);
 
-    /** The address cannot be used, and trying again will not help. */
-    void refused(String address, String reason);
-
-    /** The address could not be reached, perhaps because its name could not be looked up. */
-    void unresolved(String address, String why);
-
     /** After this the actor gets no more calls, and nothing that it has queued is sent. */
     void fail(Throwable thrown);
 

@@ -13,6 +13,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -56,6 +57,8 @@ final class SocketContext {
             };
 
     Executor handshakes = helpers;
+    BiConsumer<String, String> onRefused = (address, reason) -> {};
+    BiConsumer<String, String> onUnresolved = (address, why) -> {};
 
     /** The links that have something to write, or want to connect, at the end of this turn. */
     final ArrayDeque<SocketLink> dueLinks = new ArrayDeque<>();
@@ -99,5 +102,15 @@ final class SocketContext {
         reads.close();
         chunks.close();
         records.close();
+    }
+
+    /** The address cannot be used, and trying again will not help. */
+    void refused(String address, String reason) {
+        loop.schedule(0, () -> onRefused.accept(address, reason));
+    }
+
+    /** The address could not be reached, perhaps because its name could not be looked up. */
+    void unresolved(String address, String why) {
+        loop.schedule(0, () -> onUnresolved.accept(address, why));
     }
 }

@@ -18,6 +18,16 @@ public interface Loop {
         return nowNs;
     }
 
+    /**
+     * For how long, from an arbitrary origin, the loop has had something to do and has not been run: its core was another's, or its
+     * process or machine was held up. Only differences over a good part of a second mean much. A loop that can't tell counts nothing.
+     *
+     * @param nowNs what {@link #nanoTime} has just said
+     */
+    default long starvedNs(long nowNs) {
+        return 0;
+    }
+
     /** Runs the task on this loop after at least the delay. There is no cancelling: tasks check if they still matter. */
     void schedule(long delayNs, Runnable task);
 

@@ -13,7 +13,7 @@ import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
 
-/** A worker's client for the audit, which has seen nothing of the run. It connects in the background. */
+/** A worker's client for the audit, which has seen nothing of the run. It connects in the background. It may be starved for as long as a driver waits, and keep its lease. */
 final class Auditor implements AutoCloseable {
     /** On a starved machine a read may wait for seconds behind the others, and to refuse it would only add work. */
     private static final Duration DEADLINE = Duration.ofSeconds(30);
@@ -23,7 +23,9 @@ final class Auditor implements AutoCloseable {
 
     Auditor(Options options, String book, IntUnaryOperator nodeOfShard) {
         heap = CompletableFuture.supplyAsync(
-                () -> Retry.get(() -> Driftwood.connect(options.deadline(DEADLINE))), Thread::startVirtualThread);
+                () -> Retry.get(
+                        () -> Driftwood.connect(options.deadline(DEADLINE).lease(Retry.LIMIT))),
+                Thread::startVirtualThread);
         audit = heap.thenApplyAsync(
                 fresh -> new Audit(OrderBook.open(fresh, book), nodeOfShard), Thread::startVirtualThread);
     }

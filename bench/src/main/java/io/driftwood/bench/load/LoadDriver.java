@@ -21,6 +21,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -111,6 +112,7 @@ public final class LoadDriver implements AutoCloseable {
     public static final class Second {
         private final Tally tally = new Tally();
         private final Instant end;
+        private final Map<String, Long> failedByPlanner = new TreeMap<>();
         private int workers;
         private int starved;
         private long failedStarved;
@@ -127,6 +129,11 @@ public final class LoadDriver implements AutoCloseable {
         /** By the driver's clock. A planner's second ends later, by as long as its order to start took to reach it. */
         public Instant end() {
             return end;
+        }
+
+        /** Those with no failure are left out. */
+        public Map<String, Long> failedByPlanner() {
+            return Collections.unmodifiableMap(failedByPlanner);
         }
 
         /** How many planners were. */
@@ -272,9 +279,11 @@ public final class LoadDriver implements AutoCloseable {
             second.tally.add(counted);
             second.tally.add(early);
             second.workers++;
+            long failed = counted.failed() + early.failed();
+            if (failed > 0) second.failedByPlanner.put(account.name(), failed);
             if (!account.isStarved()) return;
             second.starved++;
-            second.failedStarved += counted.failed() + early.failed();
+            second.failedStarved += failed;
         };
         answers(note);
         for (int number = 1; ; number++) {

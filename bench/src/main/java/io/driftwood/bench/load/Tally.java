@@ -1,11 +1,9 @@
 package io.driftwood.bench.load;
 
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import java.util.Collections;
+import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.zip.DataFormatException;
 import org.HdrHistogram.Histogram;
 
@@ -46,7 +44,7 @@ public final class Tally {
     private final Histogram latenciesUs;
     private final Histogram roundTripsUs;
     private final Histogram refusalsUs;
-    private final Map<String, Long> failures;
+    private final Failures failures;
 
     public Tally() {
         this(
@@ -54,15 +52,10 @@ public final class Tally {
                 new Histogram(DIGITS),
                 new Histogram(DIGITS),
                 new Histogram(DIGITS),
-                new TreeMap<>());
+                new Failures());
     }
 
-    Tally(
-            long[] counts,
-            Histogram latenciesUs,
-            Histogram roundTripsUs,
-            Histogram refusalsUs,
-            Map<String, Long> failures) {
+    Tally(long[] counts, Histogram latenciesUs, Histogram roundTripsUs, Histogram refusalsUs, Failures failures) {
         this.failures = failures;
         this.counts = counts;
         this.latenciesUs = latenciesUs;
@@ -84,7 +77,12 @@ public final class Tally {
 
     /** The misses and the wrong answers, by their exception and its message. */
     public Map<String, Long> failures() {
-        return Collections.unmodifiableMap(failures);
+        return failures.byKind();
+    }
+
+    /** The same by shard too, with the commonest first. */
+    public List<Failures.Cause> causes() {
+        return failures.causes();
     }
 
     long ended() {
@@ -96,12 +94,12 @@ public final class Tally {
         latenciesUs.add(other.latenciesUs);
         roundTripsUs.add(other.roundTripsUs);
         refusalsUs.add(other.refusalsUs);
-        other.failures.forEach((kind, count) -> failures.merge(kind, count, Long::sum));
+        failures.add(other.failures);
     }
 
     /** Once the load has stopped, whatever was offered and never heard of again is a miss too. */
     void settle() {
-        if (get(Count.OFFERED) > ended()) failures.put(NEVER_ENDED, get(Count.OFFERED) - ended());
+        if (get(Count.OFFERED) > ended()) failures.add(NEVER_ENDED, get(Count.OFFERED) - ended());
         counts[Count.MISSED.code] = get(Count.OFFERED) - acknowledged() - get(Count.WRONG);
     }
 
@@ -139,9 +137,7 @@ public final class Tally {
     byte[] toBytes() {
         ByteBuffer out = ByteBuffer.allocate(8 * counts.length
                 + 3 * Integer.BYTES
-                + failures.keySet().stream()
-                        .mapToInt(kind -> 12 + 3 * kind.length())
-                        .sum()
+                + failures.mostBytes()
                 + refusalsUs.getNeededByteBufferCapacity()
                 + latenciesUs.getNeededByteBufferCapacity()
                 + roundTripsUs.getNeededByteBufferCapacity());
@@ -149,10 +145,7 @@ public final class Tally {
         write(latenciesUs, out);
         write(roundTripsUs, out);
         write(refusalsUs, out);
-        failures.forEach((kind, count) -> {
-            byte[] text = kind.getBytes(StandardCharsets.UTF_8);
-            out.putInt(text.length).put(text).putLong(count);
-        });
+        failures.write(out);
         return Arrays.copyOf(out.array(), out.position());
     }
 
@@ -160,13 +153,7 @@ public final class Tally {
         ByteBuffer in = ByteBuffer.wrap(bytes);
         long[] counts = new long[Count.KINDS];
         Arrays.setAll(counts, _ -> in.getLong());
-        Tally tally = new Tally(counts, read(in), read(in), read(in), new TreeMap<>());
-        while (in.hasRemaining()) {
-            byte[] text = new byte[in.getInt()];
-            in.get(text);
-            tally.failures.put(new String(text, StandardCharsets.UTF_8), in.getLong());
-        }
-        return tally;
+        return new Tally(counts, read(in), read(in), read(in), Failures.read(in));
     }
 
     private static void write(Histogram histogram, ByteBuffer out) {

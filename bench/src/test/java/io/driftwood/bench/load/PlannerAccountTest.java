@@ -3,6 +3,7 @@ package io.driftwood.bench.load;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.driftwood.bench.load.Tally.Count;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -40,6 +41,20 @@ class PlannerAccountTest {
         assertEquals(Map.of("too much for shard N", 2L, "damaged", 1L, Tally.NEVER_ENDED, 2L), tally.failures());
         assertEquals(5, tally.failed());
         assertEquals(Map.of(), recorder.take().failures());
+    }
+
+    @Test
+    void everyFailureKeepsItsShard() {
+        TallyRecorder recorder = new TallyRecorder();
+        for (int shard = 1; shard <= 400; shard++)
+            for (int i = 0; i < shard; i++)
+                recorder.failed(Count.MISSED, "in " + i + " ms, shard " + shard + " failed");
+        recorder.failed(Count.MISSED, "late");
+        List<Failures.Cause> causes = Tally.fromBytes(recorder.take().toBytes()).causes();
+
+        assertEquals(401, causes.size());
+        assertEquals(new Failures.Cause("in N ms, shard N failed", 400, 400), causes.getFirst());
+        assertEquals(new Failures.Cause("late", 0, 1), causes.getLast());
     }
 
     @Test

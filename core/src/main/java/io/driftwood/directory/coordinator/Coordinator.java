@@ -10,6 +10,7 @@ import io.driftwood.directory.DirectorySettings;
 import io.driftwood.directory.DirectoryState;
 import io.driftwood.directory.NodeLiveness;
 import io.driftwood.directory.NodeReport;
+import io.driftwood.directory.Strain;
 import io.driftwood.directory.TableSize;
 import io.driftwood.directory.status.CycleProgress;
 import io.driftwood.directory.status.StatusService;
@@ -200,9 +201,9 @@ public final class Coordinator {
         return group.term();
     }
 
-    public void heartbeat(NodeReport report, List<TableSize> tables) {
+    public void heartbeat(NodeReport report, List<TableSize> tables, Strain strain) {
         editor.heard(report, tables);
-        slowNodes.heard(report);
+        slowNodes.heard(report, strain);
     }
 
     public Absences absences() {

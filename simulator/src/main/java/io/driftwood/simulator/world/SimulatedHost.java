@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedHost {
     final SimulatedNetwork net;
     int requestCostFactor = 1;
+    int requestStarvationFactor = 1;
     final Link.Role role;
     private final String name;
     private final String zone;
@@ -125,5 +126,10 @@ public final class SimulatedHost {
     /** With costs: each request takes this node so many times what the model says. */
     public void makeRequestsCostlier(int times) {
         requestCostFactor = times;
+    }
+
+    /** The same, but the further time is taken from it by its machine's host, and is no work. */
+    public void starveRequests(int times) {
+        requestStarvationFactor = times;
     }
 }

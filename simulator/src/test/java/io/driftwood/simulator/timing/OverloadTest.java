@@ -9,7 +9,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.driftwood.raft.MemberStatus;
 import io.driftwood.simulator.cluster.Machine;
 import io.driftwood.simulator.world.CostModel;
-import io.driftwood.testing.KnownBug;
 import io.driftwood.testing.Slow;
 import io.driftwood.wire.Refs;
 import java.util.List;
@@ -102,12 +101,11 @@ class OverloadTest {
 
     /** Its followers could serve the shard. */
     @Test
-    @KnownBug("starved-leader-refuses-calls")
     void aLeaderWhoseMachineTurnsTooSlowGivesWayBeforeCallsFail() {
         try (var timed = new TimedCluster(8, 2, 256, CostModel.ORDINARY, 1)) {
             timed.offer(1500);
             timed.run(SECOND);
-            timed.cluster.machines().getLast().host().makeRequestsCostlier(500);
+            timed.cluster.machines().getLast().host().starveRequests(500);
             ReplanTimes times = timed.run(8 * SECOND);
             assertEquals(0, times.refused() + times.failed());
         }
