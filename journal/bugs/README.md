@@ -668,7 +668,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [expect-fails-on-loop-after-rejoin](expect-fails-on-loop-after-rejoin.md) | after an expiry, `map.expect` on the client's loop threw for ever | fixed |
 | [hello-forges-log-lines](hello-forges-log-lines.md) | a program could write lines of its own in a node's log, and a root's name could drive a terminal | fixed |
 | [large-garbage-fills-heap](large-garbage-fills-heap.md) | the collector stayed idle while large garbage filled a heap that was 29% live | fixed |
-| [large-write-deposes-leaders](large-write-deposes-leaders.md) | on a narrow link, one large write causes elections in every group of its node | **open** |
+| [large-write-deposes-leaders](large-write-deposes-leaders.md) | on a narrow link, one large write causes elections in every group of its node | fixed |
 | [lost-reference-keeps-garbage](lost-reference-keeps-garbage.md) | after a salvage, a reference to a lost object kept whatever had its slot | fixed |
 | [new-object-cannot-be-index-key](new-object-cannot-be-index-key.md) | a transaction could not make an object and index a value by it | fixed |
 | [own-append-is-not-seen](own-append-is-not-seen.md) | a transaction did not see its own append, and its exception reached the caller | fixed |

@@ -16,11 +16,17 @@ final class ElectionTimer {
     /** How many election timeouts a candidate waits, if nothing says that its election has failed. */
     private static final int VOTE_ELECTIONS = 8;
 
+    /** For so many election timeouts a member's silence is put down to large frames. Other groups' may go on coming after it has gone. */
+    static final int MAX_EXCUSED_ELECTIONS = 30;
+
     private final MemberContext member;
     private final RaftContext context;
     private final long electionNs;
     private @Nullable Identity leader;
     private long heardNs;
+
+    /** The same, but for the silence that has been excused. */
+    private long spokeNs;
 
     /** Unlike {@link #leader}, it is kept when this member gives up. */
     private @Nullable Identity lastHeard;
@@ -55,11 +61,22 @@ final class ElectionTimer {
         leader = from;
         candidateNode = 0;
         // The last frames of a process that has died may come after the news of it, and win it only a moment.
-        boolean posthumous = from.equals(broken) && context.nowNs() - brokenNs < electionNs / 10;
-        heardNs = context.nowNs() - (posthumous ? electionNs * 9 / 10 : 0);
+        heardNs = context.nowNs() - (hasJustBroken(from) ? electionNs * 9 / 10 : 0);
+        spokeNs = heardNs;
         campaigns = 0;
         elections = 0;
         goesFirst = false;
+    }
+
+    /** A large frame from the leader's node is on its way. False if that is no longer an excuse. */
+    boolean excuseSilence() {
+        if (context.nowNs() - spokeNs > MAX_EXCUSED_ELECTIONS * electionNs || hasJustBroken(leader)) return false;
+        heardNs = context.nowNs();
+        return true;
+    }
+
+    private boolean hasJustBroken(@Nullable Identity from) {
+        return from != null && from.equals(broken) && context.nowNs() - brokenNs < electionNs / 10;
     }
 
     /** Whether it would vote for another. That comes before it would campaign itself, so the first to do so can win. */

@@ -105,6 +105,7 @@ final class Progress {
     private long sentNs;
     private long entriesSentNs;
     private long heardNs;
+    private long excusedNs;
     private long snapshotEndedNs;
     private long timedIndex;
     private long timedNs;
@@ -200,6 +201,15 @@ final class Progress {
 
     boolean isAnswering() {
         return successor == null && silenceNs() < 2 * settings.electionNs();
+    }
+
+    /** Its answers are behind a large frame from its node. */
+    void excuseSilence() {
+        if (silenceNs() < ElectionTimer.MAX_EXCUSED_ELECTIONS * settings.electionNs()) excusedNs = context.nowNs();
+    }
+
+    boolean isExcused() {
+        return successor == null && context.nowNs() - excusedNs < settings.electionNs();
     }
 
     boolean isCaughtUp(long index) {

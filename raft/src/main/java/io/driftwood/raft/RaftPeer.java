@@ -1,5 +1,6 @@
 package io.driftwood.raft;
 
+import io.driftwood.platform.Link;
 import io.driftwood.raft.config.Identity;
 import io.driftwood.raft.log.RaftLog;
 import io.driftwood.raft.message.AppendMessage;
@@ -106,6 +107,17 @@ final class RaftPeer implements Consensus.Output {
         }
         if (log.term() > termBefore && consensus.leader() == null) timer.electionBegan();
         if (log.term() > termBefore && log.term() == stoodInTerm) timer.stood();
+    }
+
+    void disconnected(Link link) {
+        Identity leader = timer.leader();
+        if (leader != null && context.sender().leadsTo(link, leader.node())) timer.disconnected();
+    }
+
+    /** The leader's questions are held up too, so it is answered unasked. Round 0 confirms no read. */
+    void arriving(int node) {
+        Identity leader = timer.leader();
+        if (leader != null && leader.node() == node && timer.excuseSilence()) sender.send(leader, readIndexAck.set(0));
     }
 
     private void receiveAppend(RaftHeader header, Reader in) {

@@ -35,7 +35,7 @@ final class DialedLink extends SocketLink {
     private static final long NEXT_ADDRESS_NS = 250_000_000;
     private static final long MAX_WATCH_GAP_NS = 4 * KnownName.LOOK_UP_EVERY_NS;
 
-    private final String address;
+    final String address;
     private final Consumer<Attempt> dialer;
 
     /** Null if the address is a number, or before the first round. */

@@ -15,6 +15,8 @@ interface LoopCallbacks {
 
     void disconnected(Link link);
 
+    void arriving(String address);
+
     /** After this the actor gets no more calls, and nothing that it has queued is sent. */
     void fail(Throwable thrown);
 

@@ -1,5 +1,6 @@
 package io.driftwood.transport;
 
+import io.driftwood.platform.Actor;
 import io.driftwood.platform.Link;
 import io.driftwood.platform.MemoryBudget.Account;
 import io.driftwood.platform.MemoryBudget.Use;
@@ -71,6 +72,10 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements FrameD
     private boolean closed;
     private long heardNs;
     private long sentNs;
+
+    /** When the actor last had a frame from here, or word of one. */
+    private long toldNs = System.nanoTime();
+
     private boolean sawFrame;
     private boolean owesAnswer;
     private boolean awaitsAnswer = true;
@@ -146,6 +151,11 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements FrameD
     private void heard(SocketLink open) {
         awaitsAnswer = false;
         silentSweeps = 0;
+        if (sawFrame) toldNs = heardNs;
+        if (decoder.isMidFrame() && open.role() == Link.Role.NODE && heardNs - toldNs >= Actor.ARRIVING_NS) {
+            toldNs = heardNs;
+            context.loop.arriving(dialer == null ? callerName : dialer.link().address);
+        }
         if ((sawFrame || decoder.isMidFrame()) && heardNs - sentNs >= QUIET_NS) {
             owesAnswer = true;
             open.needsAttention();

@@ -238,6 +238,53 @@ class EventLoopTest {
     }
 
     @Test
+    void aNodeIsToldWhoseFrameIsSlowToArrive() throws Exception {
+        BlockingQueue<String> senders = new LinkedBlockingQueue<>();
+        var node = EventLoop.forNode(new Address("127.0.0.1", 0), "test:1", Credentials.NONE);
+        loops.add(node);
+        node.start(() -> new Actor() {
+            @Override
+            public void receive(Link from, Reader frame) {}
+
+            @Override
+            public void disconnected(Link link) {}
+
+            @Override
+            public void arriving(String address) {
+                senders.add(address);
+            }
+
+            @Override
+            public boolean endTurn() {
+                return false;
+            }
+        });
+        try (var socket = new Socket(LOOPBACK, node.port())) {
+            write(socket, new Hello(Link.Role.NODE, "slow:2", "", 1).write());
+            socket.getOutputStream().write(new Writer().i32(1 << 20).toArray());
+            for (int i = 0; i < 2000 && senders.size() < 3; i++, Thread.sleep(10))
+                socket.getOutputStream().write(0);
+            assertEquals(
+                    List.of("slow:2", "slow:2", "slow:2"),
+                    senders.stream().limit(3).toList());
+        }
+    }
+
+    @Test
+    void aLoopThatIsHeldUpIsStarvedAndOneThatSleepsIsNot() {
+        var time = new ThreadTime();
+        time.cpuClock = now -> 0;
+        time.turnEndedNs = 0;
+        time.turnBegan(30_000_000, 50_000_000);
+        assertEquals(0, time.starvedNs(30_000_000));
+        time.turnEndedNs = 30_000_000;
+        time.turnBegan(131_000_000, 50_000_000);
+        assertEquals(50_000_000, time.starvedNs(131_000_000));
+        time.cpuClock = now -> 4_000_000;
+        assertEquals(56_000_000, time.starvedNs(141_000_000));
+    }
+
+    @Test
     void badInputClosesOnlyItsOwnLink() throws Exception {
         int port = node(0, (from, frame) -> {
                     if (frame[0] == 0) throw new MalformedException("bad");

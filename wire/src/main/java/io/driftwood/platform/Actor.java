@@ -7,6 +7,8 @@ import io.driftwood.wire.Reader;
  * #endTurn}, and then the sending of all that was queued on links. So whatever arrives together is batched together.
  */
 public interface Actor {
+    long ARRIVING_NS = 50_000_000;
+
     /**
      * Takes one frame, whose bytes are lent only until this returns.
      *
@@ -16,6 +18,12 @@ public interface Actor {
 
     /** A link has failed to connect or has lost its connection. Only a hint: a silent peer gives none. */
     void disconnected(Link link);
+
+    /**
+     * The node with this address is sending a frame that is slow to arrive, and all else from it waits behind that. It is said every
+     * {@link #ARRIVING_NS} or so, for as long as bytes come. Only a hint.
+     */
+    default void arriving(String address) {}
 
     /** Sends what the turn has batched and does a slice of background work. True asks for another turn at once. */
     boolean endTurn();

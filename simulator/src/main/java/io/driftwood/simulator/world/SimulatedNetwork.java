@@ -20,6 +20,9 @@ public final class SimulatedNetwork {
     private static final List<String> ZONES = List.of("a", "b", "c");
     private static final int PACKET_HEADER_BYTES = 40;
 
+    private static final int MIN_STREAMED_BYTES = 512 << 10;
+    private static final int WINDOW_BYTES = 64 << 10;
+
     final World world;
     final SeededRandom random;
     VersionRange versions = VersionRange.SPOKEN;
@@ -182,15 +185,45 @@ public final class SimulatedNetwork {
 
     private void transmit(SimulatedLink link, List<byte[]> frames, CostModel costs) {
         link.owner.spend(costs.wholePacketNs());
+        int bytes = frames.getFirst().length;
+        boolean isNarrow = link.owner.host.hasLimitedLink() || link.peer.hasLimitedLink();
+        if (!link.streamed.isEmpty() || (isNarrow && bytes > MIN_STREAMED_BYTES && link.role() == Link.Role.NODE)) {
+            link.streamed.add(frames);
+            if (link.streamed.size() == 1) world.after(link.owner.spentNs(), () -> stream(link, bytes, costs));
+        } else {
+            carry(link, link.owner.spentNs(), bytes, costs, () -> deliver(link, frames, costs));
+        }
+    }
+
+    /** A large frame goes as TCP sends it, a window at a time. So it holds up all that follows on its own connection, and little else. */
+    private void stream(SimulatedLink link, int leftBytes, CostModel costs) {
+        carry(link, 0, Math.min(leftBytes, WINDOW_BYTES), costs, () -> {
+            if (!link.owner.isAlive()) return;
+            if (leftBytes > WINDOW_BYTES) {
+                if (reaches(link.owner.host, link.peer)) link.deliverPart();
+                stream(link, leftBytes - WINDOW_BYTES, costs);
+                return;
+            }
+            deliver(link, link.streamed.remove(), costs);
+            while (!link.streamed.isEmpty() && link.streamed.element().getFirst().length <= MIN_STREAMED_BYTES) {
+                List<byte[]> next = link.streamed.remove();
+                carry(link, 0, next.getFirst().length, costs, () -> deliver(link, next, costs));
+            }
+            if (!link.streamed.isEmpty()) stream(link, link.streamed.element().getFirst().length, costs);
+        });
+    }
+
+    private void deliver(SimulatedLink link, List<byte[]> frames, CostModel costs) {
+        if (reaches(link.owner.host, link.peer)) link.deliver(frames, costs);
+    }
+
+    private void carry(SimulatedLink link, long afterNs, int payloadBytes, CostModel costs, Runnable arrival) {
         long leavesNs = link.owner.host.passTunnel(
-                world.nowNs() + link.owner.spentNs(), costs.delays().tunnelNs());
-        int bytes = PACKET_HEADER_BYTES + frames.getFirst().length;
+                world.nowNs() + afterNs, costs.delays().tunnelNs());
+        int bytes = PACKET_HEADER_BYTES + payloadBytes;
         leavesNs = link.owner.host.passOut(leavesNs, bytes);
         link.lastArrivalNs =
                 Math.max(link.lastArrivalNs, leavesNs + latencyNs(link) + crossingNs(link, costs.delays()));
-        Runnable arrival = () -> {
-            if (reaches(link.owner.host, link.peer)) link.deliver(frames, costs);
-        };
         world.after(link.lastArrivalNs - world.nowNs(), () -> {
             long inNs = link.peer.passIn(
                     link.peer.passTunnel(world.nowNs(), costs.delays().tunnelNs()), bytes);
