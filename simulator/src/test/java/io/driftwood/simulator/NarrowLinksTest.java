@@ -59,9 +59,9 @@ class NarrowLinksTest {
     void aLeaderThatFallsSilentInTheMiddleOfOneIsReplacedAsSoonAsEver() {
         AsyncScope heap = connect();
         Machine leader = requireNonNull(cluster.leaderOf(1));
-        long before = leader.member(1).lastIndex();
+        long before = requireNonNull(leader.member(1)).lastIndex();
         var _ = heap.allocate(Place.onShard(1), Draft.of().bytes(noise()));
-        await(() -> leader.member(1).lastIndex() > before);
+        await(() -> requireNonNull(leader.member(1)).lastIndex() > before);
         world.runFor(SECOND / 2);
         requireNonNull(leader.process()).kill(true);
         assertTrue(world.runUntil(() -> cluster.leaderOf(1) != null, SECOND));

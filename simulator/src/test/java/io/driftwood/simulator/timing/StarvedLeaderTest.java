@@ -93,9 +93,8 @@ class StarvedLeaderTest {
 
     private static List<Long> terms(TimedCluster timed) {
         return IntStream.of(timed.cluster.openShards())
-                .mapToObj(shard -> requireNonNull(timed.cluster.leaderOf(shard))
-                        .member(shard)
-                        .term())
+                .mapToObj(shard -> requireNonNull(timed.cluster.leaderOf(shard)).member(shard))
+                .map(member -> requireNonNull(member).term())
                 .toList();
     }
 }
