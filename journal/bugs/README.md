@@ -590,7 +590,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [timed-out-stage-is-acknowledged](timed-out-stage-is-acknowledged.md) | a commit acknowledged a message whose stage had timed out before it ran | fixed |
 | [timeout-on-receive-fails-commit](timeout-on-receive-fails-commit.md) | a timeout on a receive made its transaction fail every time | fixed |
 | [tiny-memory-accepted](tiny-memory-accepted.md) | a node started with 6 bytes of memory | fixed |
-| [transaction-hangs-after-brief-oom](transaction-hangs-after-brief-oom.md) | a blocking call can hang after the Java heap was full for a moment | **open** |
+| [transaction-hangs-after-brief-oom](transaction-hangs-after-brief-oom.md) | a blocking call can hang after the Java heap was full for a moment | fixed |
 | [two-backups-one-folder](two-backups-one-folder.md) | a second backup deleted the files of one that had been reported as made | fixed |
 | [two-drains-at-once](two-drains-at-once.md) | two drains were both accepted where only one could finish | fixed |
 | [two-moves-one-host](two-moves-one-host.md) | a move and a repair at once put two of a shard's three voters on one host | fixed |
@@ -663,7 +663,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | id | what went wrong | |
 |---|---|---|
 | [checked-import-fails](checked-import-fails.md) | `import --check` passed a file that the import then stopped in | fixed |
-| [deleted-map-stays-while-open](deleted-map-stays-while-open.md) | a deleted map stays for as long as any program has it open and does not call it | **open** |
+| [deleted-map-stays-while-open](deleted-map-stays-while-open.md) | a deleted map stays for as long as any program has it open and does not call it | fixed |
 | [derived-index-fails-on-old-backup](derived-index-fails-on-old-backup.md) | a search by a derived index in a backup of 0.1.0 threw `NullPointerException` | fixed |
 | [expect-fails-on-loop-after-rejoin](expect-fails-on-loop-after-rejoin.md) | after an expiry, `map.expect` on the client's loop threw for ever | fixed |
 | [hello-forges-log-lines](hello-forges-log-lines.md) | a program could write lines of its own in a node's log, and a root's name could drive a terminal | fixed |

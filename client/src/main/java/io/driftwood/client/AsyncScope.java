@@ -381,8 +381,7 @@ public final class AsyncScope {
         ReceiveCall<R> call = new ReceiveCall.Leasing<>(
                 holder,
                 all -> result.apply(all.stream()
-                        .map(held -> new LeasedMessage<Message>(
-                                lease -> acknowledge(List.of(lease)), holder, held, message -> message))
+                        .map(held -> new LeasedMessage<Message>(this, holder, held, message -> message))
                         .toList()));
         return call.start(channel, new LeaseTerms(channel.id, most, leaseMs), Options.nanos(timeout), timeoutNs());
     }

@@ -247,7 +247,7 @@ public final class Batch {
     public void commit() {
         Engine engine = call.owner.engine;
         engine.checkMayBlock();
-        engine.await(commitAsync());
+        engine.await(commitAsync(), call.timeoutNs);
     }
 
     public CompletableFuture<Void> commitAsync() {

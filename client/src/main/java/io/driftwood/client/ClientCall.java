@@ -28,7 +28,7 @@ class ClientCall extends Request implements Runnable {
     /** What holds them meanwhile. Null until one has a reference. */
     private @Nullable HandleOwner holder;
 
-    private final long timeoutNs;
+    final long timeoutNs;
     private long dueNs;
     private boolean isDueFixed;
     private @Nullable NamedWrite under;

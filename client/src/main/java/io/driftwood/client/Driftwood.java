@@ -8,6 +8,7 @@ import io.driftwood.wire.Ancestry;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -35,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 public final class Driftwood implements AutoCloseable {
     private final Membership membership;
     private final long timeoutNs;
+    private final AtomicLong longestTimeoutNs;
 
     /**
      * A client on somebody else's loop.
@@ -46,6 +48,7 @@ public final class Driftwood implements AutoCloseable {
     private Driftwood(Membership membership, Options options) {
         this.membership = membership;
         timeoutNs = Options.nanos(options.deadline);
+        longestTimeoutNs = new AtomicLong(timeoutNs);
     }
 
     /** Connects with the default options, given some nodes as {@link Options#seeds(String...)} takes them. */
@@ -63,7 +66,7 @@ public final class Driftwood implements AutoCloseable {
         Options own = options.forNewClient();
         Connection connection = Connection.open(own, Link.Role.PROGRAM);
         try {
-            return connection.engine.await(join(connection, own));
+            return connection.engine.await(join(connection, own), Options.nanos(own.connectTimeout));
         } catch (DriftwoodException failure) {
             connection.awaitEndBriefly();
             throw failure;
@@ -155,6 +158,7 @@ public final class Driftwood implements AutoCloseable {
     }
 
     private Scope scope(long deadlineNs) {
+        if (deadlineNs > longestTimeoutNs.get()) longestTimeoutNs.accumulateAndGet(deadlineNs, Math::max);
         return new Scope(
                 HandleOwner.scoped(membership.usable(deadlineNs).engine().all.next()), deadlineNs);
     }
@@ -187,7 +191,18 @@ public final class Driftwood implements AutoCloseable {
     /** Waits for a future that is made of this client's calls, and throws its failure as a blocking call would. */
     public <T> T await(CompletableFuture<T> future) {
         engine().checkMayBlock();
-        return engine().await(future);
+        return engine().await(future, BlockedCall.Effect.UNKNOWN, BlockedCall.NO_DEADLINE);
+    }
+
+    /**
+     * For records and collections: the same for a step that has one scope's deadline. Should its end have been lost, the wait ends after the
+     * longest deadline that any scope has had.
+     */
+    public <T> T awaitStep(CompletableFuture<T> step, boolean mayWrite) {
+        Engine engine = engine();
+        engine.checkMayBlock();
+        BlockedCall.Effect effect = mayWrite ? BlockedCall.Effect.UNKNOWN : BlockedCall.Effect.NONE;
+        return engine.await(step, effect, engine.countdown(longestTimeoutNs.get()));
     }
 
     /** Completes on the client's loop after a delay, or fails if the client closes or rejoins first. For pacing and for retries. */
@@ -277,7 +292,7 @@ public final class Driftwood implements AutoCloseable {
         return membership.current().connection().packetsSent();
     }
 
-    /** How many requests this program has sent to shards since it last joined. Each new try counts, and many may share a packet. */
+    /** How many requests this program has sent to shards for its calls since it last joined. Each new try counts, and many may share a packet. */
     public long requestsSent() {
         return membership.current().connection().requestsSent();
     }

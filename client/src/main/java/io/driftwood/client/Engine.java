@@ -6,6 +6,7 @@ import io.driftwood.client.internal.roots.RootSet;
 import io.driftwood.client.internal.threads.BlockingCalls;
 import io.driftwood.client.internal.threads.DroppedHandles;
 import io.driftwood.client.internal.threads.ListenerQueue;
+import io.driftwood.client.internal.threads.LongWaits;
 import io.driftwood.client.internal.threads.Mailbox;
 import io.driftwood.client.internal.threads.Rota;
 import io.driftwood.client.internal.threads.Waiters;
@@ -23,14 +24,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Joins the callers' threads to one loop's {@link ProgramProtocol}, which only that loop may touch. */
@@ -51,6 +51,7 @@ final class Engine implements Actor {
     /** The client's, so it outlasts a program. */
     final AtomicReference<TypeNames> typeNames;
 
+    final LongWaits longWaits;
     final Waiters waiters;
     final RoomWaits roomWaits = new RoomWaits();
     final OpenBodies openBodies = new OpenBodies(() -> deadline(0), this::afterUnrefused);
@@ -115,6 +116,7 @@ final class Engine implements Actor {
         this.ownLoop = ownLoop;
         listener = options.listener;
         typeNames = options.typeNames;
+        longWaits = options.longWaits;
         mailbox = new Mailbox<>(wake, openCalls::add);
         waiters = new Waiters(loop, () -> isOnLoop() && !stopped, options.spins);
         program = new ProgramProtocol(
@@ -259,6 +261,7 @@ final class Engine implements Actor {
         waiters.wake();
         mailbox.drain(Integer.MAX_VALUE);
         for (CallFuture<Void> timer : List.copyOf(timers)) timer.failed(whyStopped());
+        longWaits.rouse();
     }
 
     /** On the loop, after a failure that may have left anything half done: ends every call. False if that met another failure. */
@@ -280,6 +283,7 @@ final class Engine implements Actor {
             }
         } while (mailbox.size() > 0);
         openCalls.failAll(why);
+        longWaits.rouse();
         return isOrderly;
     }
 
@@ -342,19 +346,19 @@ final class Engine implements Actor {
         BlockingCalls.begin();
     }
 
-    <T> T await(CompletableFuture<T> future) {
-        return await(future, Engine::failAsSent);
+    /** For a call that has just been made, and has so long. */
+    <T> T await(CompletableFuture<T> future, long timeoutNs) {
+        return await(future, BlockedCall.Effect.UNKNOWN, countdown(timeoutNs));
     }
 
-    /** For a transaction's body, which has had no effect yet. The future may be the program's own, so only the wait is failed. */
-    <T> T awaitInBody(CompletableFuture<T> future) {
-        return await(future, (awaited, why) -> {
-            throw CallFuture.exception(why.withNoEffect());
-        });
+    <T> T await(CompletableFuture<T> future, BlockedCall.Effect effect, LongSupplier timeLeftNs) {
+        return new BlockedCall<>(this, future, effect, timeLeftNs).await();
     }
 
-    static void failAsSent(CompletableFuture<?> call, CallFailure why) {
-        call.completeExceptionally(CallFuture.exception(why.afterSending()));
+    /** Gives what is left of so long from now. */
+    LongSupplier countdown(long timeoutNs) {
+        long dueNs = deadline(timeoutNs);
+        return () -> dueNs - loop.nanoTime();
     }
 
     /** Before a caller's thread waits. An embedded loop may have no turn until that thread gives way. */
@@ -362,48 +366,28 @@ final class Engine implements Actor {
         if (block != null && !future.isDone()) block.accept(future);
     }
 
-    private <T> T await(CompletableFuture<T> future, BiConsumer<CompletableFuture<?>, CallFailure> ifLost) {
-        Object blockingCall = BlockingCalls.started();
-        letLoopRunUntil(future);
-        // This saves the wrapper that join would throw, and its stack trace.
-        if (waiters.await(future, call -> lookAfter(call, blockingCall, ifLost)) instanceof DriftwoodException failure)
-            throw failure.inThisThread();
-        try {
-            return future.join();
-        } catch (CompletionException e) {
-            throw inThisThread(e);
-        }
+    /** From a thread that waits for these callbacks. */
+    void runThoseThatLackAThread(Predicate<Runnable> own) {
+        if (ownLoop != null) ownLoop.spareThreads().runHere(own);
     }
 
-    /** Now and then, on a thread that waits for the call. Its end may be behind blocked callbacks, or have been lost to a full heap. */
-    void lookAfter(
-            CompletableFuture<?> call,
-            @Nullable Object blockingCall,
-            BiConsumer<CompletableFuture<?>, CallFailure> ifLost) {
-        // A step that uses a channel is on the first loop, whichever the caller's is.
-        for (Engine each : all.members())
-            if (each.ownLoop != null)
-                each.ownLoop.runThoseThatLackAThread(callback -> callback == call
-                        || (blockingCall != null
-                                && callback instanceof CallFuture<?> step
-                                && step.blockingCall == blockingCall));
-        if (isPastItsLastOutcomes() && !call.isDone()) ifLost.accept(call, whyStopped());
+    /** Null while it runs. */
+    @Nullable
+    Long stoppedNs() {
+        return stopped ? stoppedNs : null;
     }
 
-    /** An expiry alone does not count, since what a caller waits for may go on with the next program. */
-    private boolean isPastItsLastOutcomes() {
+    /** How long an outcome may yet take to come. An expiry alone sets no bound, since a call may go on with the next program. */
+    long untilLastOutcomesNs() {
+        long leftNs = Long.MAX_VALUE;
         for (Engine each : all.members()) {
             Long sinceNs = each.abortedNs;
-            if (sinceNs != null && loop.nanoTime() - sinceNs > LAST_OUTCOMES_NS && (stopped || each == this))
-                return true;
+            if (sinceNs != null && (stopped || each == this))
+                leftNs = Math.min(leftNs, sinceNs + LAST_OUTCOMES_NS - loop.nanoTime());
         }
-        return stopped && first.isClientClosed.getAsBoolean() && loop.nanoTime() - stoppedNs > LAST_OUTCOMES_NS;
-    }
-
-    private static RuntimeException inThisThread(Exception wrapper) {
-        return wrapper.getCause() instanceof DriftwoodException ours
-                ? ours.inThisThread()
-                : new CompletionException(wrapper);
+        return stopped && first.isClientClosed.getAsBoolean()
+                ? Math.min(leftNs, stoppedNs + LAST_OUTCOMES_NS - loop.nanoTime())
+                : leftNs;
     }
 
     Topology topology() {

@@ -1,6 +1,7 @@
 package io.driftwood.client;
 
 import io.driftwood.client.internal.channels.HeldMessage;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
@@ -20,28 +21,24 @@ import java.util.function.Function;
 public final class LeasedMessage<T> {
     final HandleOwner owner;
     final HeldMessage held;
-    private final Function<LeasedMessage<?>, CompletableFuture<Void>> acknowledger;
+    private final AsyncScope scope;
     private final Function<Message, T> reader;
 
     /** A commit can overtake a release on the way, so the shard cannot be left to refuse it. Mapped leases share this. */
     final AtomicBoolean released;
 
-    LeasedMessage(
-            Function<LeasedMessage<?>, CompletableFuture<Void>> acknowledger,
-            HandleOwner owner,
-            HeldMessage held,
-            Function<Message, T> reader) {
-        this(acknowledger, owner, held, reader, new AtomicBoolean());
+    LeasedMessage(AsyncScope scope, HandleOwner owner, HeldMessage held, Function<Message, T> reader) {
+        this(scope, owner, held, reader, new AtomicBoolean());
     }
 
     private LeasedMessage(
-            Function<LeasedMessage<?>, CompletableFuture<Void>> acknowledger,
+            AsyncScope scope,
             HandleOwner owner,
             HeldMessage held,
             Function<Message, T> reader,
             AtomicBoolean released) {
         this.released = released;
-        this.acknowledger = acknowledger;
+        this.scope = scope;
         this.owner = owner;
         this.held = held;
         this.reader = reader;
@@ -73,11 +70,11 @@ public final class LeasedMessage<T> {
      */
     public void acknowledge() {
         owner.engine.checkMayBlock();
-        owner.engine.await(acknowledgeAsync());
+        owner.engine.await(acknowledgeAsync(), scope.timeoutNs());
     }
 
     public CompletableFuture<Void> acknowledgeAsync() {
-        return acknowledger.apply(this);
+        return scope.acknowledge(List.of(this));
     }
 
     /** Gives the message back, unless it has been acknowledged. It does not wait, and cannot fail. */
@@ -88,6 +85,6 @@ public final class LeasedMessage<T> {
 
     /** The same lease, whose {@link #message} is what the function makes of this one's, each time that it is asked for. */
     public <U> LeasedMessage<U> map(Function<T, U> function) {
-        return new LeasedMessage<>(acknowledger, owner, held, reader.andThen(function), released);
+        return new LeasedMessage<>(scope, owner, held, reader.andThen(function), released);
     }
 }

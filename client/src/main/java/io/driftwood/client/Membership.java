@@ -258,6 +258,7 @@ final class Membership {
     synchronized CompletableFuture<Void> closeAsync() {
         if (closed) return gone.copy();
         closed = true;
+        options.longWaits.rouse();
         rejoined.complete(null);
         var unused = current.connection.closeAsync();
         if (isSeeking) end();

@@ -49,7 +49,7 @@ public final class Operator implements AutoCloseable {
 
     public ClusterStatus status() {
         engine.checkMayBlock();
-        return engine.await(statusAsync());
+        return await(statusAsync());
     }
 
     public CompletableFuture<ClusterStatus> statusAsync() {
@@ -59,7 +59,7 @@ public final class Operator implements AutoCloseable {
     /** What the node at this address knows by itself. */
     public ClusterStatus nodeStatus(String address) {
         engine.checkMayBlock();
-        return engine.await(nodeStatusAsync(address));
+        return await(nodeStatusAsync(address));
     }
 
     public CompletableFuture<ClusterStatus> nodeStatusAsync(String address) {
@@ -74,7 +74,7 @@ public final class Operator implements AutoCloseable {
     /** The name of the cluster that the node at this address is for, or empty if its release tells none. */
     public String clusterAt(String address) {
         engine.checkMayBlock();
-        return engine.await(ask(
+        return await(ask(
                 Options.checkAddress(address),
                 AdminCommand.NODE_STATUS,
                 "",
@@ -84,7 +84,7 @@ public final class Operator implements AutoCloseable {
     /** Asks for a cycle to start soon. {@link ClusterStatus#fullCycles} shows when one has completed. */
     public void collect() {
         engine.checkMayBlock();
-        engine.await(collectAsync());
+        await(collectAsync());
     }
 
     public CompletableFuture<Void> collectAsync() {
@@ -94,7 +94,7 @@ public final class Operator implements AutoCloseable {
     /** Any command. Its answer is as {@link AdminCommand} says, which for most is UTF-8 text. */
     public byte[] ask(AdminCommand command, String... arguments) {
         engine.checkMayBlock();
-        return engine.await(askAsync(command, arguments));
+        return await(askAsync(command, arguments));
     }
 
     public CompletableFuture<byte[]> askAsync(AdminCommand command, String... arguments) {
@@ -104,7 +104,7 @@ public final class Operator implements AutoCloseable {
     /** A command that is for one node rather than for the coordinator. */
     public byte[] askNode(String address, AdminCommand command, String... arguments) {
         engine.checkMayBlock();
-        return engine.await(askNodeAsync(address, command, arguments));
+        return await(askNodeAsync(address, command, arguments));
     }
 
     public CompletableFuture<byte[]> askNodeAsync(String address, AdminCommand command, String... arguments) {
@@ -123,7 +123,7 @@ public final class Operator implements AutoCloseable {
     }
 
     <T> T await(CompletableFuture<T> answer) {
-        return engine.await(answer);
+        return engine.await(answer, timeoutNs);
     }
 
     private static ClusterStatus readStatus(byte[] answer) {

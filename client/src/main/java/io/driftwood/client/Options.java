@@ -1,5 +1,6 @@
 package io.driftwood.client;
 
+import io.driftwood.client.internal.threads.LongWaits;
 import io.driftwood.transport.Address;
 import io.driftwood.transport.AddressBook;
 import io.driftwood.transport.Credentials;
@@ -55,6 +56,8 @@ public final class Options {
 
     /** Each client has its own. */
     AtomicReference<TypeNames> typeNames = new AtomicReference<>(TypeNames.NONE);
+
+    LongWaits longWaits = new LongWaits();
 
     private Options(List<String> seeds) {
         this.seeds = List.copyOf(seeds);
@@ -268,6 +271,7 @@ public final class Options {
         Options changed = cluster.isEmpty() && !variable.isBlank() ? cluster(variable) : copy();
         changed.addresses = new AddressBook();
         changed.typeNames = new AtomicReference<>(TypeNames.NONE);
+        changed.longWaits = new LongWaits();
         return changed;
     }
 
@@ -304,6 +308,7 @@ public final class Options {
         copy.joinedCluster = joinedCluster;
         copy.addresses = addresses;
         copy.typeNames = typeNames;
+        copy.longWaits = longWaits;
         copy.name = name;
         copy.leaseMs = leaseMs;
         copy.deadline = deadline;

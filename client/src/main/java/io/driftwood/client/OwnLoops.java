@@ -60,6 +60,7 @@ final class OwnLoops {
             made.openCalls.maxBytes = made.openCalls.maxClientBytes / options.mostLoops;
             made.program.limitQueues(made.openCalls.maxBytes);
             loop.onRefused(made.program::turnedAwayBy).onUnresolved(made.program.seeds()::unresolved);
+            loop.spareThreads().onLack(made.longWaits::rouse);
             loop.pollWhile(made.waiters::isWorthPolling);
             if (options.lingerNs == Options.ADAPTIVE) loop.spaceTurns(() -> made.program.lingerNs(made.all.onDuty()));
             else loop.spaceTurns(() -> made.program.isBusy() ? options.lingerNs : 0);

@@ -49,7 +49,7 @@ final class PlainReceive<T> extends ReceiveCall<Optional<T>> implements HeldMess
     /** Blocks, and makes its result on this thread. */
     <R> Optional<R> run(Ref channel, long waitNs, Function<T, R> decode) throws InterruptedException {
         isLastStep = false;
-        return await(engine, start(channel, waitNs)).map(whole -> handOver(whole, decode));
+        return await(engine, start(channel, waitNs), waitNs, timeoutNs).map(whole -> handOver(whole, decode));
     }
 
     private <R> R handOver(T whole, Function<T, R> decode) {

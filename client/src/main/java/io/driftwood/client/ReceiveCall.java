@@ -5,8 +5,6 @@ import io.driftwood.client.internal.channels.HeldMessages;
 import io.driftwood.client.internal.channels.LeaseTerms;
 import io.driftwood.client.internal.channels.Receive;
 import io.driftwood.client.internal.common.CallFailure;
-import io.driftwood.client.internal.threads.BlockingCalls;
-import io.driftwood.client.internal.threads.Waiter;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -38,13 +36,10 @@ abstract class ReceiveCall<R> implements Receive {
     }
 
     /** An interrupt cancels the call. If a message has come first, that is returned, and the interrupt is kept for later. */
-    static <R> R await(Engine engine, CompletableFuture<R> call) throws InterruptedException {
-        Object blockingCall = BlockingCalls.started();
-        engine.letLoopRunUntil(call);
-        Waiter.awaitAlone(
-                call, () -> call.cancel(false), awaited -> engine.lookAfter(awaited, blockingCall, Engine::failAsSent));
-        if (call.isCancelled() && Thread.interrupted()) throw new InterruptedException();
-        return engine.await(call);
+    static <R> R await(Engine engine, CompletableFuture<R> call, long waitNs, long timeoutNs)
+            throws InterruptedException {
+        return new BlockedCall<>(engine, call, BlockedCall.Effect.LEASES, engine.countdown(waitNs + timeoutNs))
+                .awaitInterruptibly();
     }
 
     @Override

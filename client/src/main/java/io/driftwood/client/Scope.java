@@ -89,13 +89,13 @@ public final class Scope implements AutoCloseable {
         long deadlineNs = engine.deadline(async.timeoutNs());
         engine.start(
                 () -> engine.program.delegations.renew(root.delegation, deadlineNs, () -> asked.done(null)), asked);
-        engine.await(asked);
+        await(asked);
     }
 
     /** For a data structure that has just been read. Throws {@link ClosedException} unless the root still pointed to it. */
     public void checkRoot(NamedRoot root) {
         engine.checkMayBlock();
-        engine.await(async.checkRoot(root));
+        await(async.checkRoot(root));
     }
 
     /**
@@ -112,13 +112,13 @@ public final class Scope implements AutoCloseable {
             value = write.apply(new Scope(owner, async.under(call)));
         } catch (RuntimeException failure) {
             CompletableFuture<T> told = call.ended(null, failure, engine.deadline(async.timeoutNs()));
-            Throwable verdict = engine.await(told.handle((none, thrown) -> thrown));
+            Throwable verdict = await(told.handle((none, thrown) -> thrown));
             throw verdict != failure && verdict instanceof DriftwoodException ours ? ours.inThisThread() : failure;
         } catch (Error broken) {
             call.handles.handOver();
             throw broken;
         }
-        return engine.await(call.ended(value, null, engine.deadline(async.timeoutNs())));
+        return await(call.ended(value, null, engine.deadline(async.timeoutNs())));
     }
 
     /** The same for a write that gives a future. */
@@ -145,101 +145,101 @@ public final class Scope implements AutoCloseable {
 
     /** Makes an object wherever the library likes. */
     public Ref allocate(Draft fields) {
-        return engine.await(blocking().allocate(fields));
+        return await(blocking().allocate(fields));
     }
 
     /** Makes an object. */
     public Ref allocate(Place place, Draft fields) {
-        return engine.await(blocking().allocate(place, fields));
+        return await(blocking().allocate(place, fields));
     }
 
     /** Adds empty fields until the object has at least so many of each kind. */
     public void grow(Ref object, int refs, int longs, int blobs) {
-        engine.await(blocking().grow(object, refs, longs, blobs));
+        await(blocking().grow(object, refs, longs, blobs));
     }
 
     /** Reads a whole object. */
     public View read(Ref object) {
-        return engine.await(blocking().read(object));
+        return await(blocking().read(object));
     }
 
     /** Reads an object and those that a path leads to from it. See {@link View#follow}. */
     public View read(Ref object, ReadPath path) {
-        return engine.await(blocking().read(object, path));
+        return await(blocking().read(object, path));
     }
 
     /** The same for what a field points to, or null if it is null. The object itself, which may be large, is not sent. */
     public @Nullable View follow(Ref object, int field, ReadPath path) {
-        return engine.await(blocking().follow(object, field, path));
+        return await(blocking().follow(object, field, path));
     }
 
     public @Nullable Ref getRef(Ref object, int field) {
-        return engine.await(blocking().getRef(object, field));
+        return await(blocking().getRef(object, field));
     }
 
     public long getLong(Ref object, int field) {
-        return engine.await(blocking().getLong(object, field));
+        return await(blocking().getLong(object, field));
     }
 
     public byte[] getBytes(Ref object, int field) {
-        return engine.await(blocking().getBytes(object, field));
+        return await(blocking().getBytes(object, field));
     }
 
     public void setRef(Ref object, int field, @Nullable Ref value) {
-        engine.await(blocking().setRef(object, field, value));
+        await(blocking().setRef(object, field, value));
     }
 
     public void setLong(Ref object, int field, long value) {
-        engine.await(blocking().setLong(object, field, value));
+        await(blocking().setLong(object, field, value));
     }
 
     public void setBytes(Ref object, int field, byte[] value) {
-        engine.await(blocking().setBytes(object, field, value));
+        await(blocking().setBytes(object, field, value));
     }
 
     /** Sets a field and returns what it held. */
     public @Nullable Ref swapRef(Ref object, int field, @Nullable Ref value) {
-        return engine.await(blocking().swapRef(object, field, value));
+        return await(blocking().swapRef(object, field, value));
     }
 
     public long swapLong(Ref object, int field, long value) {
-        return engine.await(blocking().swapLong(object, field, value));
+        return await(blocking().swapLong(object, field, value));
     }
 
     public byte[] swapBytes(Ref object, int field, byte[] value) {
-        return engine.await(blocking().swapBytes(object, field, value));
+        return await(blocking().swapBytes(object, field, value));
     }
 
     /** Sets a field if it holds what is expected, and says whether it did. */
     public boolean compareAndSetRef(Ref object, int field, @Nullable Ref expected, @Nullable Ref value) {
-        return engine.await(blocking().compareAndSetRef(object, field, expected, value));
+        return await(blocking().compareAndSetRef(object, field, expected, value));
     }
 
     public boolean compareAndSetLong(Ref object, int field, long expected, long value) {
-        return engine.await(blocking().compareAndSetLong(object, field, expected, value));
+        return await(blocking().compareAndSetLong(object, field, expected, value));
     }
 
     public boolean compareAndSetBytes(Ref object, int field, byte[] expected, byte[] value) {
-        return engine.await(blocking().compareAndSetBytes(object, field, expected, value));
+        return await(blocking().compareAndSetBytes(object, field, expected, value));
     }
 
     /** Sets a field if it holds what is expected, and returns what it held. */
     public @Nullable Ref compareAndExchangeRef(Ref object, int field, @Nullable Ref expected, @Nullable Ref value) {
-        return engine.await(blocking().compareAndExchangeRef(object, field, expected, value));
+        return await(blocking().compareAndExchangeRef(object, field, expected, value));
     }
 
     public long compareAndExchangeLong(Ref object, int field, long expected, long value) {
-        return engine.await(blocking().compareAndExchangeLong(object, field, expected, value));
+        return await(blocking().compareAndExchangeLong(object, field, expected, value));
     }
 
     /** Adds to a field and returns what it held. */
     public long getAndAdd(Ref object, int field, long delta) {
-        return engine.await(blocking().getAndAdd(object, field, delta));
+        return await(blocking().getAndAdd(object, field, delta));
     }
 
     /** What a named root points to, or null if there is none. Named roots outlive every program. */
     public @Nullable Ref getRoot(String name) {
-        return engine.await(blocking().getRoot(name));
+        return await(blocking().getRoot(name));
     }
 
     /**
@@ -247,37 +247,36 @@ public final class Scope implements AutoCloseable {
      * BadArgumentException}, since all that hangs from that one would be lost: see {@link #replaceRoot}.
      */
     public void setRoot(String name, @Nullable Ref value) {
-        engine.await(blocking().setRoot(name, value));
+        await(blocking().setRoot(name, value));
     }
 
     public void removeRoot(String name) {
-        engine.await(blocking().removeRoot(name));
+        await(blocking().removeRoot(name));
     }
 
     /** Sets a named root whatever it pointed to, and returns that. */
     public @Nullable Ref replaceRoot(String name, @Nullable Ref value) {
-        return engine.await(blocking().replaceRoot(name, value));
+        return await(blocking().replaceRoot(name, value));
     }
 
     /** Sets a named root if it is as expected, where null means that there is none. */
     public boolean compareAndSetRoot(String name, @Nullable Ref expected, @Nullable Ref value) {
-        return engine.await(blocking().compareAndSetRoot(name, expected, value));
+        return await(blocking().compareAndSetRoot(name, expected, value));
     }
 
     /** For {@code Schema.declare}, and not for programs: the one way to change {@link Roots#TYPES}, which every other call refuses. */
     public boolean compareAndSetTypes(@Nullable Ref expected, Ref declarations) {
-        return engine.await(
-                blocking().compareAndSetAnyRoot(Roots.TYPES, expected, Objects.requireNonNull(declarations)));
+        return await(blocking().compareAndSetAnyRoot(Roots.TYPES, expected, Objects.requireNonNull(declarations)));
     }
 
     /** Up to {@code limit} names of roots, in order, from the first that comes after {@code after}. Begin with "". At most 1,024. */
     public List<String> listRoots(String after, int limit) {
-        return engine.await(blocking().listRoots(after, limit));
+        return await(blocking().listRoots(after, limit));
     }
 
     /** Where the object is now. */
     public Location locate(Ref object) {
-        return engine.await(blocking().locate(object));
+        return await(blocking().locate(object));
     }
 
     /**
@@ -286,7 +285,7 @@ public final class Scope implements AutoCloseable {
      * @throws BadArgumentException if the id is another cluster's, such as the one that this was restored from
      */
     public boolean exists(ObjectId id) {
-        return engine.await(blocking().exists(id));
+        return await(blocking().exists(id));
     }
 
     /**
@@ -295,17 +294,17 @@ public final class Scope implements AutoCloseable {
      * @throws BadArgumentException if this cluster was restored from a backup, since it can't tell whose id that is
      */
     public boolean exists(long id) {
-        return engine.await(blocking().exists(id));
+        return await(blocking().exists(id));
     }
 
     /** Moves an object, and returns when the move is over. Every reference to it goes on working. Channels cannot move. */
     public void migrate(Ref object, Place destination) {
-        engine.await(blocking().migrate(object, destination));
+        await(blocking().migrate(object, destination));
     }
 
     /** Makes a channel: a queue of messages, which is an object like any other. Put it near its receivers. */
     public Ref openChannel(Place place, int capacity) {
-        return engine.await(blocking().openChannel(place, capacity));
+        return await(blocking().openChannel(place, capacity));
     }
 
     /**
@@ -314,12 +313,12 @@ public final class Scope implements AutoCloseable {
      * channel it waits for room, up to the deadline.
      */
     public void send(Ref channel, byte[] bytes, @Nullable Ref... refs) {
-        engine.await(blocking().send(channel, bytes, refs));
+        await(blocking().send(channel, bytes, refs));
     }
 
     /** The same, for a message with any fields. See {@link Message#view}. */
     public void send(Ref channel, Draft message) {
-        engine.await(blocking().send(channel, message));
+        await(blocking().send(channel, message));
     }
 
     /**
@@ -342,7 +341,7 @@ public final class Scope implements AutoCloseable {
     public <T> Optional<T> receive(Ref channel, Duration timeout, Function<Message, CompletableFuture<T>> readRest)
             throws InterruptedException {
         if (Thread.interrupted()) throw new InterruptedException();
-        return ReceiveCall.await(engine, blocking().receive(channel, timeout, readRest));
+        return awaitMessages(blocking().receive(channel, timeout, readRest), timeout);
     }
 
     /** For the typed layer: the same, with a last step on the caller's thread. The message counts as received once that has returned. */
@@ -366,7 +365,7 @@ public final class Scope implements AutoCloseable {
     public List<LeasedMessage<Message>> lease(Ref channel, int most, Duration leaseTime, Duration timeout)
             throws InterruptedException {
         if (Thread.interrupted()) throw new InterruptedException();
-        return ReceiveCall.await(engine, blocking().lease(channel, most, leaseTime, timeout));
+        return awaitMessages(blocking().lease(channel, most, leaseTime, timeout), timeout);
     }
 
     /**
@@ -375,7 +374,7 @@ public final class Scope implements AutoCloseable {
      * @throws LeaseEndedException if it is too late for any
      */
     public void acknowledge(Collection<? extends LeasedMessage<?>> leases) {
-        engine.await(blocking().acknowledge(leases));
+        await(blocking().acknowledge(leases));
     }
 
     /**
@@ -383,12 +382,12 @@ public final class Scope implements AutoCloseable {
      * #redeem redeemed} or their life ends, whatever becomes of this program.
      */
     public byte[] issueTicket(Ref object, Duration life) {
-        return engine.await(blocking().issueTicket(object, life));
+        return await(blocking().issueTicket(object, life));
     }
 
     /** Turns a ticket back into a handle. It works once: after that, a {@link NoTicketException}. */
     public Ref redeem(byte[] ticket) {
-        return engine.await(blocking().redeem(ticket));
+        return await(blocking().redeem(ticket));
     }
 
     /** How long each of its calls may take. */
@@ -405,6 +404,14 @@ public final class Scope implements AutoCloseable {
     public void close() {
         // A peek's handles are its attempt's, which still needs them.
         if (!owner.isAttempt()) owner.close();
+    }
+
+    private <T> T await(CompletableFuture<T> call) {
+        return engine.await(call, async.timeoutNs());
+    }
+
+    private <T> T awaitMessages(CompletableFuture<T> call, Duration wait) throws InterruptedException {
+        return ReceiveCall.await(engine, call, Options.nanos(wait), async.timeoutNs());
     }
 
     private AsyncScope blocking() {

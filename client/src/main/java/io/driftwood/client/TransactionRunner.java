@@ -39,7 +39,7 @@ final class TransactionRunner {
                 return CompletableFuture.completedFuture(body.apply(tx));
             });
             try {
-                return attempt.engine.await(attempt.outcome);
+                return attempt.engine.await(attempt.outcome, BlockedCall.Effect.UNKNOWN, attempt::timeLeftNs);
             } catch (DriftwoodException failure) {
                 awaitRetry(attempt, failure);
             } catch (CompletionException wrapped) {
@@ -55,7 +55,7 @@ final class TransactionRunner {
         try {
             CallFuture<Void> wait = lost.awaitRetry(failure);
             if (wait == null) throw failure;
-            lost.engine.await(wait);
+            lost.engine.await(wait, BlockedCall.Effect.NONE, lost::timeLeftNs);
         } catch (RuntimeException | Error ended) {
             lost.giveUp();
             throw ended;

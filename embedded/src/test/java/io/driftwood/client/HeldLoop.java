@@ -2,12 +2,15 @@ package io.driftwood.client;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Holds up a client's loop, as a pause of its process would. No callback can do that, since the loop would go on without it. */
 public final class HeldLoop {
+    private static final long HOUR_NS = TimeUnit.HOURS.toNanos(1);
+
     private HeldLoop() {}
 
     /** Has one of the client's loops throw, as a bug of its own would. */
@@ -53,13 +56,13 @@ public final class HeldLoop {
     /** A blocking call that ends in the same turn as so many others before it, each of which has the callback. */
     public static void callBehind(Driftwood heap, int others, Runnable callback, boolean hasASecondStep) {
         CallFuture<Boolean> own = startBehind(heap, others, callback, heap.engine()::checkMayBlock);
-        heap.engine().await(hasASecondStep ? own.thenQuietly(same -> same) : own);
+        heap.engine().await(hasASecondStep ? own.thenQuietly(same -> same) : own, HOUR_NS);
     }
 
     /** The same for a caller of another loop than the first, which has the channels. */
     public static void callBehindOnFirstLoop(Driftwood heap, int others, Runnable callback) {
         Engine other = heap.engine().all.members().get(1);
-        other.await(startBehind(heap, others, callback, other::checkMayBlock));
+        other.await(startBehind(heap, others, callback, other::checkMayBlock), HOUR_NS);
     }
 
     public static CompletableFuture<Boolean> futureBehind(Driftwood heap, int others, Runnable callback) {
@@ -84,7 +87,16 @@ public final class HeldLoop {
 
     /** Waits as a receive does, for an end that has been lost. */
     public static void receiveInVain(Driftwood heap) throws InterruptedException {
-        ReceiveCall.await(heap.engine(), new CompletableFuture<>());
+        ReceiveCall.await(
+                heap.engine(),
+                new CompletableFuture<>(),
+                0,
+                heap.scope().deadline().toNanos());
+    }
+
+    /** A transaction whose body has ended, and whose next step has been lost. */
+    public static void transactInVain(Scope scope) {
+        scope.transact(tx -> tx.work.deferred(HeldLoop.class, () -> (Deferred) CompletableFuture::new));
     }
 
     /** Has the first loop throw so long after it has sent so many more requests, or after the future has ended. */

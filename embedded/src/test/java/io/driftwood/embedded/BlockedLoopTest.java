@@ -34,8 +34,10 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.parallel.Isolated;
 
 /** No code of the application's holds up a deadline or a lease, wherever the client runs it, and however it blocks. */
+@Isolated
 @WithDriftwood
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class BlockedLoopTest {
@@ -192,9 +194,30 @@ class BlockedLoopTest {
     }
 
     @Test
-    @KnownBug("many-blocked-callbacks")
     void norAFutureThatIsAnsweredAmongThem(Driftwood heap) {
         assertDoesNotThrow(() -> HeldLoop.futureBehind(heap, 4000, this::block).get(6, TimeUnit.SECONDS));
+    }
+
+    @Test
+    void aCallerRunsItsOwnStepsIfThereAreNoVirtualThreads(EmbeddedCluster cluster) {
+        try (var _ = new PinnedCarriers()) {
+            norOneWhoseStepIsOnAnotherLoop(cluster);
+        }
+    }
+
+    @Test
+    void evenIfTheyAreSeveral(Driftwood heap) {
+        try (var _ = new PinnedCarriers()) {
+            norACallOfSeveralStepsThatIsAnsweredAmongThem(heap);
+        }
+    }
+
+    @Test
+    @KnownBug("many-blocked-callbacks")
+    void norDoesAFutureWaitThen(Driftwood heap) {
+        try (var _ = new PinnedCarriers()) {
+            norAFutureThatIsAnsweredAmongThem(heap);
+        }
     }
 
     @Test

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.client.ClosedException;
@@ -25,7 +26,6 @@ import io.driftwood.client.typed.Handle;
 import io.driftwood.client.typed.Immutable;
 import io.driftwood.client.typed.Schema;
 import io.driftwood.client.typed.TypedScope;
-import io.driftwood.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -33,6 +33,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.function.Executable;
@@ -418,7 +419,6 @@ class DeletedCollectionTest {
     }
 
     @Test
-    @KnownBug("deleted-map-stays-while-open")
     void oneThatNobodyCallsAnyMoreIsLetGoOfToo(Driftwood heap, Driftwood other, EmbeddedCluster cluster)
             throws InterruptedException {
         Schema schema = Schema.declare(heap, Crate.class);
@@ -437,5 +437,27 @@ class DeletedCollectionTest {
             cluster.awaitCollection();
             assertFalse(scope.raw().exists(id));
         }
+    }
+
+    @Test
+    void soIsAListOfAnIdleProgramAmongHundredsThatStay(Driftwood heap, Driftwood other, EmbeddedCluster cluster) {
+        Schema schema = Schema.declare(heap, Crate.class);
+        List<HeapList<Crate>> lists = IntStream.range(0, 300)
+                .mapToObj(number -> HeapList.open(schema, "idle " + number, Crate.class))
+                .toList();
+        long id;
+        try (Scope theirs = other.scope(PATIENCE)) {
+            id = requireNonNull(theirs.replaceRoot("idle 290", null)).id();
+        }
+        assertTimeoutPreemptively(Duration.ofSeconds(60), () -> {
+            try (Scope theirs = other.scope(PATIENCE)) {
+                while (theirs.exists(id)) cluster.awaitCollection();
+            }
+        });
+        try (TypedScope scope = schema.in(heap.scope(PATIENCE))) {
+            assertEquals(0, lists.get(291).size(scope));
+            assertThrows(ClosedException.class, () -> lists.get(290).size(scope));
+        }
+        lists.forEach(HeapList::close);
     }
 }

@@ -15,15 +15,17 @@ import io.driftwood.client.ExpiredException;
 import io.driftwood.client.HeldLoop;
 import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
+import io.driftwood.client.RefusedException;
 import io.driftwood.client.Scope;
-import io.driftwood.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -138,13 +140,46 @@ class FailedLoopTest {
     }
 
     @Test
-    @KnownBug("transaction-hangs-after-brief-oom")
     void andSoonAfterItsDeadlineIfItsClientGoesOn(EmbeddedCluster cluster) {
         try (Driftwood heap = Driftwood.connect(cluster.options().deadline(Duration.ofMillis(500)))) {
             assertTimeoutPreemptively(
                     Duration.ofSeconds(4),
                     () -> assertThrows(DriftwoodException.class, () -> HeldLoop.receiveInVain(heap)));
         }
+    }
+
+    @Test
+    void soDoesATransactionWhichSaysThatItMayHaveCommitted(Driftwood heap) {
+        try (Scope scope = heap.scope(Duration.ofMillis(500))) {
+            assertTrue(assertThrows(DriftwoodException.class, () -> HeldLoop.transactInVain(scope))
+                    .mayHaveTakenEffect());
+            assertThrows(RefusedException.class, () -> scope.transact(tx -> tx.await(new CompletableFuture<>())));
+        }
+        assertEquals(0, heap.rejoins());
+    }
+
+    @Test
+    void andAStepOfACallOnACollection(EmbeddedCluster cluster) {
+        try (Driftwood heap = Driftwood.connect(cluster.options().deadline(Duration.ofMillis(500)))) {
+            assertThrows(RefusedException.class, () -> heap.awaitStep(new CompletableFuture<>(), false));
+            assertTrue(assertThrows(DriftwoodException.class, () -> heap.awaitStep(new CompletableFuture<>(), true))
+                    .mayHaveTakenEffect());
+        }
+    }
+
+    @Test
+    void aCallWhoseLoopIsOnlyLateGetsItsRealOutcome(Driftwood heap) {
+        try (Scope scope = heap.scope(Duration.ofMillis(100))) {
+            var _ = HeldLoop.during(heap, () -> LockSupport.parkNanos(3_000_000_000L));
+            assertThrows(RefusedException.class, () -> scope.removeRoot("none"));
+        }
+    }
+
+    @Test
+    void aLongWaitThatIsAsleepEndsWithItsClient(EmbeddedCluster cluster) {
+        Driftwood heap = Driftwood.connect(cluster.options().deadline(Duration.ofHours(1)));
+        var _ = heap.after(Duration.ofSeconds(2)).thenRun(heap::close);
+        assertThrows(ClosedException.class, () -> HeldLoop.receiveInVain(heap));
     }
 
     @Test

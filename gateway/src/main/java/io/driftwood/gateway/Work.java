@@ -53,7 +53,7 @@ record Work(Numbering numbers, HandleTable table, Context context) {
     <T> T await(CompletableFuture<T> read) {
         return context instanceof TypedTransaction tx
                 ? tx.raw().await(read)
-                : table.heap.schema().heap().await(read);
+                : table.heap.schema().heap().awaitStep(read, false);
     }
 
     View read(Ref object, ReadPath path) {

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
-import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,7 +38,7 @@ final class CallbackQueue {
     /** The number of the callback that the loop's thread is in, or NONE. No number comes twice, so a thread that has lost the loop cannot win it back. */
     private final AtomicLong running = new AtomicLong(NONE);
 
-    private final SpareThreads spareThreads;
+    final SpareThreads spareThreads;
     private final Watchdog watchdog;
     private final Runnable inherit = this::inherit;
 
@@ -152,11 +151,6 @@ final class CallbackQueue {
 
     void addAside(Runnable callback) {
         spareThreads.add(List.of(callback));
-    }
-
-    /** From any thread. */
-    void runThoseThatLackAThread(Predicate<Runnable> own) {
-        spareThreads.runHere(own);
     }
 
     /** A callback that is still running is the application's, and is left to end by itself. */

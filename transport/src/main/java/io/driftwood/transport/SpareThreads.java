@@ -8,11 +8,17 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
-/** Runs the callbacks that may block, in step 5 of {@link CallbackQueue}. Only {@link #runHere} may be called off the loop. */
-final class SpareThreads {
+/**
+ * Runs the callbacks that may block, in step 5 of {@link CallbackQueue}. Only {@link #runHere} may be called off the loop.
+ *
+ * <p>Platform threads come first, since a callback that spins would keep a carrier from the application. Past their limit, virtual threads
+ * take the rest, each calling the next. A callback stays in the queue until a thread is running, so its caller can still find it.
+ */
+public final class SpareThreads {
     static final int MAX_THREADS = 2048;
     /** In a turn. To start a thread can take the loop milliseconds. */
     private static final long MAX_HANDING_OUT_NS = 5_000_000;
@@ -22,10 +28,16 @@ final class SpareThreads {
     private final Deque<Runnable> waiting = new ConcurrentLinkedDeque<>();
     private final Consumer<Runnable> runner;
     private final ThreadPoolExecutor threads;
+    private final String name;
+    private final AtomicBoolean isVirtualThreadComing = new AtomicBoolean();
     private boolean isFull;
+
+    private Runnable onLack = () -> {};
+    private boolean hasAddedSinceLack;
     private long grewNs = System.nanoTime();
 
     SpareThreads(String name, Consumer<Runnable> runner) {
+        this.name = name;
         this.runner = runner;
         threads = new ThreadPoolExecutor(0, MAX_THREADS, 1, TimeUnit.SECONDS, new SynchronousQueue<>(), work -> {
             Thread thread = new Thread(work, name);
@@ -35,10 +47,16 @@ final class SpareThreads {
     }
 
     void add(Collection<Runnable> callbacks) {
-        waiting.addAll(callbacks);
+        hasAddedSinceLack |= waiting.addAll(callbacks);
     }
 
-    void runHere(Predicate<Runnable> own) {
+    /** The task runs on the loop, a little after callbacks have begun to wait for a thread. */
+    public void onLack(Runnable task) {
+        onLack = task;
+    }
+
+    /** From any thread, which is waiting for these callbacks. */
+    public void runHere(Predicate<Runnable> own) {
         for (Runnable callback : waiting)
             if (own.test(callback) && waiting.removeLastOccurrence(callback)) runner.accept(callback);
     }
@@ -57,6 +75,8 @@ final class SpareThreads {
         if (isFull && System.nanoTime() - grewNs >= EXTRA_THREAD_NS) {
             grewNs = System.nanoTime();
             threads.setMaximumPoolSize(Math.max(MAX_THREADS, threads.getPoolSize() + 1));
+            if (hasAddedSinceLack) onLack.run();
+            hasAddedSinceLack = false;
         }
         isFull = false;
         if (waiting.isEmpty()) return;
@@ -69,6 +89,7 @@ final class SpareThreads {
             } catch (RejectedExecutionException allInUse) {
                 waiting.addFirst(first);
                 isFull = true;
+                callVirtualThread();
                 return;
             } catch (OutOfMemoryError noThread) {
                 for (Runnable next = first; next != null; next = waiting.poll()) givenBack.add(next);
@@ -77,10 +98,30 @@ final class SpareThreads {
     }
 
     private void runFrom(Runnable first) {
-        for (Runnable next = first; next != null; next = waiting.poll()) {
-            runner.accept(next);
-            Thread.interrupted();
+        for (Runnable next = first; next != null; next = waiting.poll()) run(next);
+    }
+
+    private void callVirtualThread() {
+        if (!VirtualThreads.MAY_BLOCK_ANYWHERE || waiting.isEmpty() || isVirtualThreadComing.getAndSet(true)) return;
+        try {
+            VirtualThreads.start(this::runOnVirtualThread);
+        } catch (OutOfMemoryError calledAgainInTheNextTurn) {
+            isVirtualThreadComing.set(false);
         }
+    }
+
+    private void runOnVirtualThread() {
+        isVirtualThreadComing.set(false);
+        Thread.currentThread().setName(name);
+        for (Runnable next = waiting.poll(); next != null; next = waiting.poll()) {
+            callVirtualThread();
+            run(next);
+        }
+    }
+
+    private void run(Runnable callback) {
+        runner.accept(callback);
+        Thread.interrupted();
     }
 
     /** What is waiting still runs, as threads come free. */

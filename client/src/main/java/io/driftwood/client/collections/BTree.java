@@ -82,7 +82,7 @@ final class BTree implements AutoCloseable {
     }
 
     <T> T await(CompletableFuture<T> future) {
-        return schema.heap().await(future);
+        return schema.heap().awaitStep(future, false);
     }
 
     CompletableFuture<Lookup> lookUp(Source source, byte[] key, @Nullable ReadPath path) {

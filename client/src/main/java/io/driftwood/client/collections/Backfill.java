@@ -72,7 +72,7 @@ final class Backfill {
             index.tree.await(lane.step());
             lanes.add(lane.ended);
         }
-        index.tree.await(Parts.all(lanes.stream()));
+        index.tree.schema.heap().await(Parts.all(lanes.stream()));
     }
 
     /** Each begins the next. It completes when this one is over, however that went. */

@@ -137,14 +137,15 @@ public final class HeapList<T> implements AutoCloseable {
         if (page == null) return null;
         if (context instanceof TypedScope scope)
             return Handle.ofNullable(type, scope.raw().getRef(page, offset(index)));
-        View found = heap.await(((TypedTransaction) context).raw().followAsync(page, offset(index), ReadPath.NONE));
+        View found = heap.awaitStep(((TypedTransaction) context).raw().followAsync(page, offset(index), ReadPath.NONE), false);
         return found == null ? null : Handle.of(type, found.ref());
     }
 
     /** Reads an element and what it leads to. Whatever is {@link #pageNear near its page} comes in one request. */
     public @Nullable Snapshot<T> read(Context caller, long index, Fetch<T> fetch) {
         Context context = Parts.forOneCall(caller);
-        return opened.name.<@Nullable Snapshot<T>>read(context, () -> heap.await(readAt(context, index, fetch)));
+        return opened.name.<@Nullable Snapshot<T>>read(
+                context, () -> heap.awaitStep(readAt(context, index, fetch), false));
     }
 
     /**
@@ -216,7 +217,7 @@ public final class HeapList<T> implements AutoCloseable {
             }
             Draft draft = old == null
                     ? schema.encode(next)
-                    : tx.encodeInPlaceOf(heap.await(tx.raw().recall(old.handle().ref())), next);
+                    : tx.encodeInPlaceOf(tx.raw().await(tx.raw().recall(old.handle().ref())), next);
             Place place = Place.near(pages(tx).make(tx, pageNumber(index)));
             set(tx, index, Handle.of(type, tx.raw().create(place, draft)));
             return next;

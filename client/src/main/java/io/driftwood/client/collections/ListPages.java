@@ -147,7 +147,7 @@ final class ListPages implements AutoCloseable {
         // All who append come to a new page together, and each would make one.
         CompletableFuture<Boolean> theirs = making.beginOrJoin(page, new Source(caller).deadline());
         try {
-            if (theirs != null) heap.await(theirs);
+            if (theirs != null) heap.awaitStep(theirs, false);
             Part made = parent.children.get(field);
             return made != null ? made : learnChild(caller, parent, field, page, fanOut, true);
         } finally {
@@ -182,7 +182,7 @@ final class ListPages implements AutoCloseable {
     }
 
     private @Nullable Ref follow(TypedTransaction tx, Ref parent, int field) {
-        View child = heap.await(tx.raw().followAsync(tx.raw().keep(parent), field, ReadPath.NONE));
+        View child = tx.raw().await(tx.raw().followAsync(tx.raw().keep(parent), field, ReadPath.NONE));
         return child == null ? null : child.ref();
     }
 

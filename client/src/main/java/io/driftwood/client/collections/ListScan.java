@@ -57,14 +57,14 @@ final class ListScan<T> implements AutoCloseable {
     }
 
     private @Nullable HeapEntry<Long, T> await(Element element) {
-        View value = heap.await(element.value);
+        View value = heap.awaitStep(element.value, false);
         return value == null ? null : element.source.entry(element.index, value, type);
     }
 
     private @Nullable List<Element> nextElements() {
         if (page == null || field >= length(page)) turnPage();
         if (page == null) return null;
-        Source.Page read = heap.await(page.page);
+        Source.Page read = heap.awaitStep(page.page, false);
         List<Element> elements = new ArrayList<>();
         for (int end = Math.min(length(page), field + MAX_VALUES_AT_ONCE); field < end; field++) {
             if (!read.view().isNull(field)) elements.add(element(page.source, read, field, page.first + field));
@@ -81,7 +81,7 @@ final class ListScan<T> implements AutoCloseable {
     }
 
     private int length(Pending pending) {
-        return (int) Math.min(heap.await(pending.page).view().refCount(), size - pending.first);
+        return (int) Math.min(heap.awaitStep(pending.page, false).view().refCount(), size - pending.first);
     }
 
     private Element element(Source source, Source.Page read, int at, long index) {

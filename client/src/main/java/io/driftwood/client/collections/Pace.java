@@ -33,7 +33,7 @@ record Pace(Driftwood heap, boolean blocks) {
 
     /** Returns the same future. */
     <T extends @Nullable Object> CompletableFuture<T> after(CompletableFuture<T> step) {
-        if (blocks && !step.isDone()) heap.await(step.handle((value, failure) -> true));
+        if (blocks && !step.isDone()) heap.awaitStep(step.handle((value, failure) -> true), true);
         return step;
     }
 

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * What an open collection holds in the heap. That is void once its program has expired (T3), so a collection that has a
  * name is opened again by the first call after the client has rejoined.
  *
- * <p>It is let go of in the same way once a call has found the collection deleted, or it would keep all of that alive. First it is set
+ * <p>It is let go of in the same way once a call, or a check in the background (D5), has found the collection deleted, or it would keep all of that alive. First it is set
  * aside, then the root is read again, and only then is it closed. So a call that fails for that was under way while the root was gone.
  */
 final class Reopening<T> {
@@ -64,7 +64,9 @@ final class Reopening<T> {
             held = new Held<>(heap.rejoins(), open.apply(scope, header), State.IN_USE);
         }
         NamedRoot root = this.name.root();
-        if (root != null) root.whenInDoubt(() -> doubt(root));
+        if (root == null) return;
+        root.whenInDoubt(() -> doubt(root));
+        root.heldBy(heap);
     }
 
     /** It changes whenever {@link #get} may have to block. */
@@ -80,6 +82,7 @@ final class Reopening<T> {
     T pin() {
         synchronized (this) {
             isPinned = true;
+            stopChecking();
             if (held.state == State.SET_ASIDE) held = new Held<>(held.rejoins, held.parts, State.IN_USE);
         }
         return get(null);
@@ -115,6 +118,7 @@ final class Reopening<T> {
             synchronized (this) {
                 if (held != aside) return;
                 held = new Held<>(aside.rejoins, aside.parts, isDeleted ? State.LET_GO : State.IN_USE);
+                if (isDeleted) stopChecking();
             }
             if (isDeleted) close.accept(aside.parts);
         });
@@ -173,6 +177,7 @@ final class Reopening<T> {
                 // The old parts hold nothing now. Were they closed, a stream that still has them would be told that,
                 // and not "expired".
                 held = new Held<>(rejoins, fresh, State.IN_USE);
+                if (!isPinned) root.heldBy(heap);
                 return fresh;
             }
         }
@@ -182,6 +187,12 @@ final class Reopening<T> {
 
     synchronized void close() {
         closed = true;
+        stopChecking();
         close.accept(held.parts);
+    }
+
+    private void stopChecking() {
+        NamedRoot root = name.root();
+        if (root != null) root.stopChecking();
     }
 }

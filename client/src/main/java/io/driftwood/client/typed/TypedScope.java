@@ -156,7 +156,7 @@ public final class TypedScope implements Context, AutoCloseable {
     private <T> T await(CompletableFuture<T> lists) {
         return lists.isDone() && !lists.isCompletedExceptionally()
                 ? lists.join()
-                : schema.heap().await(lists);
+                : schema.heap().awaitStep(lists, false);
     }
 
     public <T, V> void set(Handle<T> object, Field<T, V> field, @Nullable V value) {
@@ -177,7 +177,8 @@ public final class TypedScope implements Context, AutoCloseable {
     public <T, V> boolean compareAndSet(Handle<T> object, Field<T, V> field, @Nullable V expected, @Nullable V value) {
         FieldWrite write = write(object, field);
         if (write.commit(write.compareAndSet(expected, value))) return true;
-        return field.slot.hasSeveralForms() && schema.heap().await(compareAsRead(object, field, expected, value));
+        return field.slot.hasSeveralForms()
+                && schema.heap().awaitStep(compareAsRead(object, field, expected, value), true);
     }
 
     public <T, V> CompletableFuture<Boolean> compareAndSetAsync(

@@ -16,6 +16,9 @@ public final class Delegation {
     /** Run on a loop when a check has failed. That may have been of other roots too. */
     public volatile Runnable onDoubt = () -> {};
 
+    /** Whether {@link OpenRoots} is to go on checking it. */
+    public volatile boolean isHeld;
+
     /** Every grant stays true, so threads may overwrite each other's. */
     volatile @Nullable Grant grant;
 

@@ -75,6 +75,9 @@ public abstract class Request {
     /** The rank of the first lock that it has met, or 0. */
     long firstLockRank;
 
+    /** No call has asked for it, so it is not counted among the program's requests. */
+    boolean isUpkeep;
+
     boolean overdue;
     boolean withdrawn;
 

@@ -35,8 +35,14 @@ final class RequestsInFlight {
     /** Any thread may read it. */
     final AtomicLong everSent = new AtomicLong();
 
+    void sent(RequestFrame frame) {
+        int ofCalls = 0;
+        for (int i = 0; i < frame.size(); i++) if (!frame.requests.get(i).isUpkeep) ofCalls++;
+        everSent.lazySet(everSent.get() + ofCalls);
+        sent(frame.size());
+    }
+
     void sent(int requests) {
-        everSent.lazySet(everSent.get() + requests);
         count += requests;
         untilNoLocks = Math.max(0, untilNoLocks - requests);
     }

@@ -44,6 +44,8 @@ public final class RootDelegations {
     /** To ask for a promise is a write, so one that has been denied is not asked for again at once. */
     private static final long REST_NS = 250 * MS;
 
+    public final OpenRoots open;
+
     private final ProgramLoop loop;
     private final Dispatcher dispatcher;
     private final RecallsSeen seen;
@@ -62,6 +64,7 @@ public final class RootDelegations {
     public RootDelegations(ProgramLoop loop, Dispatcher dispatcher, @Nullable RootDelegations first) {
         this.loop = loop;
         this.dispatcher = dispatcher;
+        open = new OpenRoots(loop, dispatcher);
         seen = first == null ? new RecallsSeen() : first.seen;
     }
 

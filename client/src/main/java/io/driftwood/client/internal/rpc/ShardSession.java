@@ -222,7 +222,7 @@ public final class ShardSession implements LeaderLocator.Pinger {
     private RequestFrame pack(Lane lane, ArrayDeque<Request> queue) {
         RequestFrame frame = lane.pack(queue, ++lastNumber, lastWrite, requestsPerFrame, loop.now());
         frames.add(frame);
-        sessions.inFlight.sent(frame.size());
+        sessions.inFlight.sent(frame);
         frame.writesBefore = writesNumbered;
         if (frame.writes) {
             lastWrite = frame.number;

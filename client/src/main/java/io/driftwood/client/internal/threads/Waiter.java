@@ -12,7 +12,13 @@ import org.jspecify.annotations.Nullable;
 public final class Waiter<T> implements BiFunction<T, @Nullable Throwable, Boolean>, ForkJoinPool.ManagedBlocker {
     private static final long FOR_EVER = Long.MAX_VALUE;
     /** It does not count on being woken, since whoever was to do that may have run out of memory. */
-    static final long LOOK_EVERY_NS = 500_000_000;
+    static final long FIRST_LOOK_NS = 500_000_000;
+
+    /** Looks after a long wait, on its thread: when that has become long, when it has asked to, and whenever the thread is unparked. */
+    public interface Lookout {
+        /** Returns how long the thread may sleep. The wait ends if the future is then done, or if this throws. */
+        long look();
+    }
 
     private final Thread thread = Thread.currentThread();
 
@@ -21,7 +27,8 @@ public final class Waiter<T> implements BiFunction<T, @Nullable Throwable, Boole
 
     private final Consumer<Waiter<?>> answered;
     private final CompletableFuture<T> future;
-    Consumer<CompletableFuture<?>> lookAfter = call -> {};
+    /** A close or a rejoin has no deadline to sleep until. */
+    Lookout lookout = () -> FIRST_LOOK_NS;
 
     /** Null if it is to have a timer of its own from the start. */
     @Nullable
@@ -44,15 +51,13 @@ public final class Waiter<T> implements BiFunction<T, @Nullable Throwable, Boole
 
     /** Blocks until the future is done, outside any tree: the wait may be long. An interrupt runs the task, and is kept for later. */
     public static <T> void awaitAlone(CompletableFuture<T> future, Runnable onInterrupt) {
-        awaitAlone(future, onInterrupt, awaited -> {});
+        awaitAlone(future, onInterrupt, () -> FIRST_LOOK_NS);
     }
 
-    /** The same, and a long wait runs the last task now and then. */
-    public static <T> void awaitAlone(
-            CompletableFuture<T> future, Runnable onInterrupt, Consumer<CompletableFuture<?>> lookAfter) {
+    public static <T> void awaitAlone(CompletableFuture<T> future, Runnable onInterrupt, Lookout lookout) {
         Waiter<T> waiter = new Waiter<>(future, Waiter::wake);
         waiter.onInterrupt = onInterrupt;
-        waiter.lookAfter = lookAfter;
+        waiter.lookout = lookout;
         var unused = future.handle(waiter);
         waiter.await();
     }
@@ -116,7 +121,7 @@ public final class Waiter<T> implements BiFunction<T, @Nullable Throwable, Boole
             while (!woken) {
                 if (bed != null && !bed.sleep()) {
                     bed = null;
-                    beganNs = System.nanoTime() - LOOK_EVERY_NS;
+                    beganNs = System.nanoTime() - FIRST_LOOK_NS;
                 }
                 if (bed == null && !sleepAlone(System.nanoTime() - beganNs)) break;
                 if (!Thread.interrupted() || interrupted) continue;
@@ -132,13 +137,13 @@ public final class Waiter<T> implements BiFunction<T, @Nullable Throwable, Boole
 
     /** False if the wait is over. */
     private boolean sleepAlone(long waitedNs) {
-        if (waitedNs >= patienceNs || (waitedNs >= LOOK_EVERY_NS && findsItDone())) return false;
-        LockSupport.parkNanos(this, Math.min(LOOK_EVERY_NS - waitedNs % LOOK_EVERY_NS, patienceNs - waitedNs));
+        if (waitedNs >= patienceNs) return false;
+        long sleepNs = FIRST_LOOK_NS - waitedNs;
+        if (sleepNs <= 0) {
+            sleepNs = lookout.look();
+            if (future.isDone()) return false;
+        }
+        LockSupport.parkNanos(this, Math.min(sleepNs, patienceNs - waitedNs));
         return true;
-    }
-
-    private boolean findsItDone() {
-        lookAfter.accept(future);
-        return future.isDone();
     }
 }

@@ -2,6 +2,7 @@ package io.driftwood.client.internal.threads;
 
 import io.driftwood.platform.Loop;
 import io.driftwood.transport.Spinner;
+import io.driftwood.transport.VirtualThreads;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -34,7 +35,7 @@ public final class Waiters {
     private final boolean spins;
     private final Consumer<Waiter<?>> answered = this::answered;
     private final AtomicInteger blocked = new AtomicInteger();
-    private final Sleepers sleepers = new Sleepers(Waiter.LOOK_EVERY_NS, Waiters::startVirtualThread);
+    private final Sleepers sleepers = new Sleepers(Waiter.FIRST_LOOK_NS, VirtualThreads::start);
 
     /** For the thread that finds no other blocked. */
     private final Spinner spinner = new Spinner();
@@ -61,10 +62,10 @@ public final class Waiters {
         wokeNs = loop.nanoTime() - LATELY_NS;
     }
 
-    /** Blocks until the future is done. Returns what it failed with, or null. A long wait runs the task now and then, and ends if that throws. */
-    public <T> @Nullable Throwable await(CompletableFuture<T> future, Consumer<CompletableFuture<?>> lookAfter) {
+    /** Blocks until the future is done. Returns what it failed with, or null. */
+    public <T> @Nullable Throwable await(CompletableFuture<T> future, Waiter.Lookout lookout) {
         Waiter<T> waiter = new Waiter<>(future, answered);
-        waiter.lookAfter = lookAfter;
+        waiter.lookout = lookout;
         var unused = future.handle(waiter);
         if (waiter.isReleasable()) return waiter.await();
         int others = blocked.getAndIncrement();
@@ -74,16 +75,6 @@ public final class Waiters {
             return waiter.await();
         } finally {
             blocked.decrementAndGet();
-        }
-    }
-
-    /** By reflection, since Java 17 has none. Only a virtual thread asks for one. */
-    private static void startVirtualThread(Runnable task) {
-        try {
-            Thread.class.getMethod("startVirtualThread", Runnable.class).invoke(null, task);
-        } catch (ReflectiveOperationException e) {
-            if (e.getCause() instanceof Error error) throw error;
-            throw new LinkageError("a virtual thread could not start another", e);
         }
     }
 

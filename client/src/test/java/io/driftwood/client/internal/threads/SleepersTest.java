@@ -65,7 +65,10 @@ class SleepersTest {
             Thread thread = new Thread(() -> {
                 Waiter<Boolean> waiter = new Waiter<>(call, answered -> {});
                 waiter.sleepers = sleepers;
-                waiter.lookAfter = lost -> call.complete(true);
+                waiter.lookout = () -> {
+                    call.complete(true);
+                    return Waiter.FIRST_LOOK_NS;
+                };
                 waiter.block();
             });
             thread.setDaemon(true);

@@ -81,7 +81,7 @@ class WaitersTest implements Loop {
         CompletableFuture<Void> call = new CompletableFuture<>();
         FutureTask<Boolean> wasKept = new FutureTask<>(() -> {
             Thread.currentThread().interrupt();
-            return waiters.await(call, same -> {}) == null && call.isDone() && Thread.interrupted();
+            return waiters.await(call, () -> Long.MAX_VALUE) == null && call.isDone() && Thread.interrupted();
         });
         Thread thread = new Thread(wasKept);
         thread.start();
@@ -96,7 +96,7 @@ class WaitersTest implements Loop {
         ForkJoinPool pool = new ForkJoinPool(1);
         CompletableFuture<Void> call = new CompletableFuture<>();
         isInTurn = false;
-        Future<@Nullable Throwable> outcome = pool.submit(() -> waiters.await(call, same -> {}));
+        Future<@Nullable Throwable> outcome = pool.submit(() -> waiters.await(call, () -> Long.MAX_VALUE));
         while (call.getNumberOfDependents() == 0) Thread.sleep(1);
         pool.execute(() -> call.complete(null));
         while (!outcome.isDone()) Thread.sleep(1);
@@ -112,7 +112,7 @@ class WaitersTest implements Loop {
                 return call.handle(handler);
             }
         };
-        FutureTask<@Nullable Throwable> outcome = new FutureTask<>(() -> waiters.await(opaque, same -> {}));
+        FutureTask<@Nullable Throwable> outcome = new FutureTask<>(() -> waiters.await(opaque, () -> Long.MAX_VALUE));
         new Thread(outcome).start();
         while (call.getNumberOfDependents() == 0) Thread.sleep(1);
         return outcome;
