@@ -349,7 +349,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 |---|---|---|
 | [abandoned-transaction-keeps-garbage](abandoned-transaction-keeps-garbage.md) | a body that never completed kept all that it had read | fixed |
 | [added-index-stops-old-writers](added-index-stops-old-writers.md) | an index on a new component failed every write of the older program | fixed |
-| [admitted-puts-refused](admitted-puts-refused.md) | a map's puts are let in, and then their own requests are refused | **open** |
+| [admitted-puts-refused](admitted-puts-refused.md) | a map's puts are let in, and then their own requests are refused | fixed |
 | [appends-outlast-deadline](appends-outlast-deadline.md) | a transaction of 5,000 appends ran out of time | fixed |
 | [backup-across-finish-upgrade](backup-across-finish-upgrade.md) | a backup said protocol 9, and held shards of protocol 10 | fixed |
 | [backup-beside-bad-disk](backup-beside-bad-disk.md) | a backup never ended while one node's disk failed or hung | fixed |
@@ -679,7 +679,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [restart-beside-a-death](restart-beside-a-death.md) | a process that crashes beside a dead node leaves their shards waiting for an operator | **open** |
 | [restored-key-leaves-derived-index](restored-key-leaves-derived-index.md) | a search by a derived key missed a restored entry, and a view's | fixed |
 | [size-in-a-views-scope](size-in-a-views-scope.md) | a live map's `size` took a view's scope, and gave the live size | fixed |
-| [slow-link-expires-program](slow-link-expires-program.md) | no connection can be made over a round trip of a second | **open** |
+| [slow-link-expires-program](slow-link-expires-program.md) | no connection can be made over a round trip of a second | fixed |
 | [transaction-keeps-all-it-read](transaction-keeps-all-it-read.md) | a transaction that read more than the Java heap holds ended its program | fixed |
 | [two-of-three-come-back](two-of-three-come-back.md) | after all three replicas have crashed, two of them wait for the third | **open** |
 | [watch-keeps-what-it-first-read](watch-keeps-what-it-first-read.md) | a watch whose value stayed equal kept all that had passed through a queue | fixed |
@@ -777,3 +777,4 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [stale-record-passes-for-a-move](stale-record-passes-for-a-move.md) | a record that an older program stores somewhere else could still undo a newer write | fixed |
 | [starved-leader-refuses-calls](starved-leader-refuses-calls.md) | a leader whose machine turns too slow keeps the lead while calls fail | fixed |
 | [undo-refused-as-stale](undo-refused-as-stale.md) | some of an older program's undos were refused, which 0.2.0 stored | fixed; what its manual refuses is refused |
+| [cancelled-task-drops-message](cancelled-task-drops-message.md) | a cancelled `asyncio` task drops the message that its thread goes on to receive | **open** |

@@ -1,6 +1,6 @@
 # admitted-puts-refused: a map's puts are let in, and then their own requests are refused
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by** an independent check.
 
@@ -8,8 +8,14 @@
 
 **Cause.** From reading the code: since [uncounted-calls-outgrow-heap](uncounted-calls-outgrow-heap.md), waiting values can take the client's whole share. Their requests then have only the reserve.
 
-**What is left to try.** Let a call's requests use the room that its value has taken. To stop counting the values would let them fill the Java heap again.
+**Fix.** A value is let in only while there would be room to send all that are waiting at once, to one shard. So values may take three fifths of the client's share, and their requests half of their loop's. A put that does not fit is refused as it is made.
 
-**Tests.** `AdmittedValuesTest.thereIsRoomToSendEveryValueThatWasLetIn` is expected to fail.
+Two other ways were weighed. To let a request use its value's room leaves a third copy uncounted, which is probably what ran the heap out below, and each queue on its way would have to know of it. To have the puts wait for a window of bytes would put those for a healthy shard behind those for one that is away.
 
-**An unfinished attempt** let a put's requests use the room that the put had taken. In one run on real processes all 2,700 puts were stored, where 186 had been refused. It is not merged, since no test was run on it. With or without it, an indexed flood beside 80 MB of other data ran out of a 256 MiB heap in one run of two.
+Other calls that fill the share meanwhile can still have a put's request refused, with no effect.
+
+**Tests.** `AdmittedValuesTest.thereIsRoomToSendEveryValueThatWasLetIn`, with one loop and with sixteen. `ClientMemoryTest.putsThatHaveYetToSendTheirValuesAreCounted` now demands that all which were let in are stored, where it asked for one. It expects 12 to 15 to be let in, where it had 20 to 50.
+
+**Cost.** A burst is refused sooner: with 256 MiB, after about 1,600 puts of 20 KB, where 2,700 were let in.
+
+**An earlier attempt** let a put's requests use the room that the put had taken. In one run on real processes all 2,700 puts were stored, where 186 had been refused. It was not merged, since no test was run on it. With or without it, an indexed flood beside 80 MB of other data ran out of a 256 MiB heap in one run of two.

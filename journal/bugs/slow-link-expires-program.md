@@ -1,6 +1,6 @@
 # slow-link-expires-program: no connection can be made over a round trip of a second
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by** an independent check of the Java client, at `6d3f2db9`.
 
@@ -8,6 +8,12 @@
 
 **Cause.** A dial is given up after 900 ms, a hello after 2 s, and a silent connection after 1 s. None of these grows after a failure.
 
-**What is left to try.** No fix has been tried. To double them would slow the return from a partition, which these limits are for. So keep one patient dial open beside the quick ones, and let a connection's patience follow how long its handshake took.
+**Fix.** To double the limits would slow the return from a partition, which they are for. So a slow dial still counts as failed, and the next begins. But a client keeps one such dial open beside the later ones, for up to 10 s, and takes whichever is welcomed first. A connection then waits two round trips for an answer, if that is over a second.
 
-**Test.** `EventLoopTest.aPeerWhoseWelcomeTakesSecondsToComeIsReached` is expected to fail.
+The hello alone is a bad measure of the round trip, since a node that was paused answers it late, and the connection would then be slow to notice a partition for the rest of its life. So the first frames after it are timed too, and the lesser counts. TCP's own handshake would not do, since a proxy answers it at once.
+
+Nodes keep no patient dial. A node takes a later connection from a peer for the replacement of an earlier one, and Raft does not work over such a link anyway.
+
+**Tests.** `EventLoopTest.aPeerWhoseWelcomeTakesSecondsToComeIsReached`, `andIsThenGivenAsLongForEachAnswer` and `unlessItsFirstAnswerShowsThatItWasOnlyPaused`.
+
+**Cost.** One more socket for each node that a client can't reach. A dial has 10 s for its two round trips, or three with TLS.

@@ -1,12 +1,13 @@
 """A message is acknowledged only once its caller has it."""
 
+import asyncio
 import enum
 import gc
 import itertools
 import math
 import sys
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, make_dataclass
 from types import FrameType
@@ -103,6 +104,28 @@ def test_a_receive_whose_scope_closes_while_it_decodes_leaves_its_message(heap: 
     closer = make_dataclass("Note", [], namespace={"__post_init__": lambda _: closing.close()})
     closing.receive(closing.keep(channel), closer, timeout=10)
     assert scope.receive(channel, Note, timeout=60) == Note("kept")
+
+
+def cancelled_in_a_thread(scope: Scope, wait: Callable[[driftwood.Handle], object]) -> Note | None:
+    """What the next receive finds of a message that was sent after a task had given up waiting for it."""
+    channel = scope.open_channel(1)
+
+    async def give_up_and_send() -> None:
+        with pytest.raises(TimeoutError):
+            await asyncio.wait_for(asyncio.to_thread(wait, channel), 1)
+        scope.send(channel, Note("late"))
+
+    asyncio.run(give_up_and_send())  # It waits for the thread too.
+    return scope.receive(channel, Note, timeout=10)
+
+
+@pytest.mark.xfail(reason="cancelled-task-drops-message", raises=AssertionError, strict=True)
+def test_a_receive_whose_task_has_been_cancelled_leaves_its_message(scope: Scope) -> None:
+    assert cancelled_in_a_thread(scope, lambda channel: scope.receive(channel, timeout=60)) == Note("late")
+
+
+def test_a_lease_whose_task_has_been_cancelled_does(scope: Scope) -> None:
+    assert cancelled_in_a_thread(scope, lambda channel: scope.lease(channel, seconds=1, timeout=60)) == Note("late")
 
 
 def interrupted_receive(heap: Heap, name: str, at: int | None) -> tuple[Note | None, int]:

@@ -198,15 +198,15 @@ public final class AsyncScope {
         return call.send(call.expect(ClientCall::readRef));
     }
 
-    /** For collections: makes a call on a structure that holds so many bytes of the Java heap until it ends, or refuses it if they do not fit. */
+    /** For collections: makes a call that holds so many bytes of the Java heap until it ends, and sends so many. It is refused unless both fit. */
     public <T extends @Nullable Object> CompletableFuture<T> holding(
-            long bytes, Ref structure, Supplier<CompletableFuture<T>> call) {
-        OpenCalls.Room room = engine.openCalls.makeRoomForValue(bytes, structure.id);
-        if (room == null) return CompletableFuture.failedFuture(CallFuture.exception(OpenCalls.FULL));
+            long bytes, long requestBytes, Ref structure, Supplier<CompletableFuture<T>> call) {
+        Runnable giveBack = engine.openCalls.makeRoomForValue(bytes, requestBytes, structure.id);
+        if (giveBack == null) return CompletableFuture.failedFuture(CallFuture.exception(OpenCalls.FULL));
         try {
-            return call.get().whenComplete((value, failure) -> room.giveBack());
+            return call.get().whenComplete((value, failure) -> giveBack.run());
         } catch (RuntimeException | Error thrown) {
-            room.giveBack();
+            giveBack.run();
             throw thrown;
         }
     }

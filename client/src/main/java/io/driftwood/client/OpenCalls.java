@@ -21,6 +21,10 @@ final class OpenCalls {
     /** Small writes take no lock until they fill one part in so many of the client's share. */
     private static final int UNGROUPED_PARTS = 8;
 
+    // With the reserve, values get three fifths of the client's share, and their requests the half of a loop's that one shard may have.
+    private static final int VALUES_SIXTEENTHS = 9;
+    private static final int TO_BE_SENT_SIXTEENTHS = 7;
+
     private final Roster<CallFuture<?>> open = new Roster<>(CallFuture::isDone);
 
     /** Of this loop's large requests. */
@@ -28,6 +32,12 @@ final class OpenCalls {
 
     /** Of every loop's large requests, small writes and values that are yet to be sent. */
     private final HeapShare ofClient;
+
+    /** Of those values alone. */
+    private final HeapShare ofValues;
+
+    /** Of the requests that this loop is to make for them. */
+    private final HeapShare toBeSent = new HeapShare();
 
     private final AtomicLong ungroupedBytes;
 
@@ -38,6 +48,7 @@ final class OpenCalls {
     /** @param first of the client's first loop, or null if this is that */
     OpenCalls(@Nullable OpenCalls first) {
         ofClient = first == null ? new HeapShare() : first.ofClient;
+        ofValues = first == null ? new HeapShare() : first.ofValues;
         ungroupedBytes = first == null ? new AtomicLong() : first.ungroupedBytes;
     }
 
@@ -90,11 +101,27 @@ final class OpenCalls {
     /** @param structure null for all of them */
     private record ValuesFor(@Nullable Long structure) {}
 
-    /** For a value that a call holds while it makes several requests. Those are of other groups, and so can use the reserve. */
+    /**
+     * For a value that a call holds while it makes several requests. Values are let in only while there would be room to send them all at
+     * once, to one shard. Null if it does not fit, and otherwise the task that gives the room back.
+     *
+     * @param requestBytes of the request that will carry it. With its overhead that is at most two thirds of the size
+     */
     @Nullable
-    Room makeRoomForValue(long size, long structure) {
-        Room room = new Room(List.of(new ValuesFor(structure), new ValuesFor(null)), size);
-        return ofClient.take(size, room.groups, maxClientBytes) ? room : null;
+    Runnable makeRoomForValue(long size, long requestBytes, long structure) {
+        List<Record> groups = List.of(new ValuesFor(structure), new ValuesFor(null));
+        if (!ofValues.take(size, groups, maxClientBytes / 16 * VALUES_SIXTEENTHS)) return null;
+        if (toBeSent.take(requestBytes, groups, maxBytes / 16 * TO_BE_SENT_SIXTEENTHS)) {
+            if (ofClient.take(size, groups, maxClientBytes))
+                return () -> {
+                    ofClient.giveBack(size, groups);
+                    toBeSent.giveBack(requestBytes, groups);
+                    ofValues.giveBack(size, groups);
+                };
+            toBeSent.giveBack(requestBytes, groups);
+        }
+        ofValues.giveBack(size, groups);
+        return null;
     }
 
     /** On the loop, before any of the call's work. Until then the mailbox has it. */

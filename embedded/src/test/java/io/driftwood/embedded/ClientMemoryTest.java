@@ -66,12 +66,12 @@ class ClientMemoryTest {
             for (int i = 0; i < 100; i++) puts.add(map.putAsync(scope, i, new Doc(i, new byte[20_000])));
             long held = puts.stream().filter(put -> !put.isDone()).count();
             made.complete(true);
-            assertTrue(held >= 20 && held <= 50, held + " were held");
+            assertTrue(held >= 12 && held <= 15, held + " were held");
             assertInstanceOf(RefusedException.class, puts.getLast().exceptionNow());
             long stored = puts.stream()
                     .filter(put -> put.handle((_, failure) -> failure == null).join())
                     .count();
-            assertTrue(stored > 0);
+            assertEquals(held, stored);
             assertEquals(stored, map.size(scope));
             for (int i = 0; i < 100; i++)
                 map.putAsync(scope, i, new Doc(i, new byte[20_000])).join();

@@ -63,6 +63,9 @@ class KnownIssuesTest {
                     marked.addAll(matches("@KnownBug\\(\"([\\w-]+)\"\\)", Files.readString(file)));
             }
         }
+        for (Path file : filesIn(ROOT.resolve("python/tests")))
+            if (file.toString().endsWith(".py"))
+                marked.addAll(matches("xfail\\(reason=\"([\\w-]+)\".*strict=True", Files.readString(file)));
         assertEquals(open(), marked);
     }
 

@@ -26,6 +26,8 @@ import org.slf4j.LoggerFactory;
  *   <li>A node that goes by another name may have taken an address that ours has given up. That connection would never fail, so
  *       it is kept only for as long as the name leads there, and never if the map has both names. DNS may be stale for long, and a
  *       link whose pings are answered takes no detour (N6).
+ *   <li>A dial that is slow has failed, so that the next finds at once when a partition ends. But a client keeps one such dial open beside
+ *       the later ones, in case the way is only long. A node does not, since its peer would take the later ones for its replacements.
  * </ol>
  */
 final class DialedLink extends SocketLink {
@@ -42,8 +44,11 @@ final class DialedLink extends SocketLink {
     private @Nullable KnownName name;
 
     private @Nullable Round round;
-    /** A round is under way, or the back-off after one. */
+    /** It is connected, or a round is under way, or the back-off after one. */
     private boolean busy;
+
+    /** Step 5. */
+    private @Nullable Attempt patient;
 
     private boolean wanted;
     private long backoffNs = MIN_BACKOFF_NS;
@@ -132,6 +137,7 @@ final class DialedLink extends SocketLink {
     }
 
     private void beginRound() {
+        if (connection != null) return;
         Address parsed;
         try {
             parsed = Address.parse(address);
@@ -236,21 +242,37 @@ final class DialedLink extends SocketLink {
         }
 
         void refused(String reason) {
-            of.refusals.add(reason);
+            if (patient != this) of.refusals.add(reason);
+            else if (connection == null) DialedLink.this.refused(reason);
         }
 
         void failed() {
+            if (patient == this) patient = null;
+            else of.attemptFailed();
+        }
+
+        /** Step 5: it has had its time. False if it is to be closed. */
+        boolean goesOnPatiently() {
+            if (patient != null || round != of || context.hello.role() == Role.NODE) return false;
+            patient = this;
             of.attemptFailed();
+            return true;
+        }
+
+        boolean isPatient() {
+            return patient == this;
         }
 
         /** A node of this name has welcomed it. If this is true, the link is to be opened with it at once. */
         boolean isKept(String advertised, String itsCluster, long itsClusterId) {
-            if (round != of || context.names.areTwoNodes(address, advertised)) return false;
+            boolean isNeeded = patient == this ? connection == null : round == of;
+            if (!isNeeded || context.names.areTwoNodes(address, advertised)) return false;
             boolean isThatNode = advertised.equals(address);
             // Step 4. A name that was a node's own is far likelier to have moved than to be spelt anew.
             boolean isInDoubt = name != null && isANodesOwnName && !name.isFresh();
             if (!isThatNode && (isInDoubt || !nameLeadsTo(to.getAddress()))) return false;
             round = null;
+            if (patient == this) patient = null;
             cluster = itsCluster;
             clusterId = itsClusterId;
             lastGood = to.getAddress();
@@ -264,6 +286,7 @@ final class DialedLink extends SocketLink {
     void opened(LinkConnection opened) {
         super.opened(opened);
         showsWelcomedToken = false;
+        busy = true;
         wanted = false;
         backoffNs = MIN_BACKOFF_NS;
         lastRefusal = "";
@@ -284,6 +307,7 @@ final class DialedLink extends SocketLink {
     void closed() {
         super.closed();
         context.loop.schedule(backoffNs, () -> {
+            if (connection != null || round != null) return; // The patient dial has cut this back-off short.
             busy = false;
             if (wanted) needsAttention();
         });

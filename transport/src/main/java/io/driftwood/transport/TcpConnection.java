@@ -38,13 +38,15 @@ import org.slf4j.LoggerFactory;
  * part of a frame, and has sent nothing for {@link #QUIET_NS}, answers with an empty frame. So whoever sends after
  * hearing nothing for that long is owed something, and closes the connection if it does not come. An idle connection
  * costs no packets, and a busy one no extra ones. The wait is counted in sweeps, so our own pause condemns nobody.
+ * Over a long way it is two round trips.
  */
 final class TcpConnection extends ChannelInboundHandlerAdapter implements FrameDecoder.FrameHandler, LinkConnection {
     private static final Logger LOG = LoggerFactory.getLogger(TcpConnection.class);
     private static final long QUIET_NS = 250_000_000;
+    private static final long CONNECT_TIMEOUT_NS = 900_000_000;
     private static final int DIALED_PATIENCE_SWEEPS = 4;
     private static final int HELLO_PATIENCE_SWEEPS = 8;
-    /** For TLS handshakes, and for the side that accepted, which closes only to free memory. */
+    /** For TLS handshakes, for a patient dial, and for the side that accepted, which closes only to free memory. */
     private static final int LONG_PATIENCE_SWEEPS = 40;
 
     /** More than this would seldom fit in the socket. */
@@ -76,6 +78,13 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements FrameD
     /** When the actor last had a frame from here, or word of one. */
     private long toldNs = System.nanoTime();
 
+    /** The hello's, or that of the first frames after it if that is less: the peer may only have been paused. */
+    private long roundTripNs;
+
+    /** When those frames left, until something has been heard. */
+    private @Nullable Long firstSentNs;
+
+    private boolean hasSentFrames;
     private boolean sawFrame;
     private boolean owesAnswer;
     private boolean awaitsAnswer = true;
@@ -92,6 +101,10 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements FrameD
             handshake = new Handshake(this::receivedFromStranger, this::close);
             channel.pipeline().addFirst(handshake);
             sockets.admission.handshakeBegan();
+        } else {
+            context.loop.schedule(CONNECT_TIMEOUT_NS, () -> {
+                if (!closed && !channel.isActive()) giveUp();
+            });
         }
         channel.closeFuture().addListener(done -> close());
     }
@@ -156,6 +169,8 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements FrameD
             toldNs = heardNs;
             context.loop.arriving(dialer == null ? callerName : dialer.link().address);
         }
+        if (firstSentNs != null) roundTripNs = Math.min(roundTripNs, heardNs - firstSentNs);
+        firstSentNs = null;
         if ((sawFrame || decoder.isMidFrame()) && heardNs - sentNs >= QUIET_NS) {
             owesAnswer = true;
             open.needsAttention();
@@ -210,6 +225,7 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements FrameD
             return;
         }
         context.credentials.welcomed(attempt.token);
+        roundTripNs = heardNs - sentNs;
         long process = answer.i64();
         String advertised = answer.string();
         String cluster = answer.hasMore() ? answer.string() : "";
@@ -337,6 +353,8 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements FrameD
             context.counters.packetsSent++;
             context.counters.bytesSent += written;
         }
+        if (hasFrames && !hasSentFrames) firstSentNs = context.writingNs;
+        hasSentFrames |= hasFrames;
         if (hasFrames && context.writingNs - heardNs >= QUIET_NS) awaitsAnswer = true;
     }
 
@@ -400,14 +418,21 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements FrameD
         if (!isSilent()) return;
         Object peer = channel.remoteAddress();
         LoopThread.callBack(() -> LOG.debug("{} is silent", peer));
-        close();
+        giveUp();
+    }
+
+    private void giveUp() {
+        if (link != null || dialer == null || silentSweeps > LONG_PATIENCE_SWEEPS || !dialer.goesOnPatiently()) close();
     }
 
     private int patienceSweeps() {
         if (link != null && link.twin != null) return DIALED_PATIENCE_SWEEPS;
         if (dialer == null) return LONG_PATIENCE_SWEEPS;
-        if (link != null) return DIALED_PATIENCE_SWEEPS;
-        return credentials.dialing() == null ? HELLO_PATIENCE_SWEEPS : LONG_PATIENCE_SWEEPS;
+        if (link != null) {
+            long twoTripsSweeps = Math.min(LONG_PATIENCE_SWEEPS, 2 * roundTripNs / Sockets.SWEEP_NS);
+            return (int) Math.max(DIALED_PATIENCE_SWEEPS, twoTripsSweeps);
+        }
+        return credentials.dialing() == null && !dialer.isPatient() ? HELLO_PATIENCE_SWEEPS : LONG_PATIENCE_SWEEPS;
     }
 
     /** A failed handshake is announced here, and closes the channel, before it is thrown. */

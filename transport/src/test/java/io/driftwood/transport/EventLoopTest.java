@@ -20,6 +20,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -189,7 +190,6 @@ class EventLoopTest {
     }
 
     @Test
-    @KnownBug("slow-link-expires-program")
     void aPeerWhoseWelcomeTakesSecondsToComeIsReached() throws Exception {
         try (var server = new ServerSocket(0, 5, LOOPBACK)) {
             boolean isReached = false;
@@ -202,6 +202,46 @@ class EventLoopTest {
             }
             assertTrue(isReached);
         }
+    }
+
+    @Test
+    void andIsThenGivenAsLongForEachAnswer() throws Exception {
+        try (var server = new ServerSocket(0, 50, LOOPBACK);
+                Socket socket = welcomeLate(server)) {
+            assertTrue(sendsUntilClosed(server, socket).toMillis() > 4000);
+        }
+    }
+
+    @Test
+    void unlessItsFirstAnswerShowsThatItWasOnlyPaused() throws Exception {
+        try (var server = new ServerSocket(0, 50, LOOPBACK);
+                Socket socket = welcomeLate(server)) {
+            socket.getInputStream().skipNBytes(socket.getInputStream().available());
+            send(server.getLocalPort(), (byte) 1);
+            socket.getInputStream().skipNBytes(1);
+            socket.getOutputStream().write(new byte[4]);
+            assertTrue(sendsUntilClosed(server, socket).toMillis() < 6000);
+        }
+    }
+
+    /** After the dial has counted as failed. */
+    private Socket welcomeLate(ServerSocket server) throws Exception {
+        send(server.getLocalPort(), (byte) 1);
+        Socket socket = server.accept();
+        Thread.sleep(4000);
+        assertNotNull(lost.poll(10, SECONDS));
+        write(socket, new Hello(Link.Role.NODE, "", "", 1).answer(""));
+        Thread.sleep(400);
+        return socket;
+    }
+
+    private Duration sendsUntilClosed(ServerSocket server, Socket socket) throws Exception {
+        Thread.sleep(400);
+        long beganNs = System.nanoTime();
+        send(server.getLocalPort(), (byte) 1);
+        socket.setSoTimeout(30_000);
+        var unused = socket.getInputStream().readAllBytes();
+        return Duration.ofNanos(System.nanoTime() - beganNs);
     }
 
     private static boolean staysOpenForSeconds(Socket socket) throws IOException {

@@ -45,6 +45,9 @@ final class MapWriter<V> {
     private static final int BATCH_OVERHEAD_BYTES = 3072;
     private static final int TRANSACTION_OVERHEAD_BYTES = 6144;
 
+    /** About what its request has beside the key and the value. */
+    private static final int REQUEST_OVERHEAD_BYTES = 256;
+
     final EntryWrites<V> inTransaction;
 
     private final BTree tree;
@@ -66,17 +69,18 @@ final class MapWriter<V> {
             EntryWrite<V> write,
             Function<EntryWrite<V>, CompletableFuture<@Nullable Handle<V>>> call) {
         if (!(context instanceof TypedScope scope)) return call.apply(write);
-        long bytes = 2L * write.key().length + (indexes.areNone() ? BATCH_OVERHEAD_BYTES : TRANSACTION_OVERHEAD_BYTES);
+        long overheadBytes = indexes.areNone() ? BATCH_OVERHEAD_BYTES : TRANSACTION_OVERHEAD_BYTES;
+        long bytes = write.key().length;
         V record = write.value().record();
         Draft draft;
         try {
             draft = record == null ? null : tree.schema.encode(record);
-            if (draft != null) bytes += 2L * draft.sizeBytes();
+            if (draft != null) bytes += draft.sizeBytes();
         } catch (RuntimeException leftToTheWrite) {
             return call.apply(write);
         }
         EntryWrite<V> encoded = new EntryWrite<>(write.key(), write.condition(), write.value(), draft);
-        return scope.raw().async().<@Nullable Handle<V>>holding(bytes, tree.root, () -> call.apply(encoded));
+        return scope.raw().async().<@Nullable Handle<V>>holding(2 * bytes + overheadBytes, bytes + REQUEST_OVERHEAD_BYTES, tree.root, () -> call.apply(encoded));
     }
 
     /** Gives what the key had, whether or not the condition held. */

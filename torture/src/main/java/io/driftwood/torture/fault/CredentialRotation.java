@@ -11,12 +11,13 @@ import io.driftwood.torture.machine.NodeProcess;
 import io.driftwood.torture.machine.ProgramProcess;
 import io.driftwood.torture.machine.Testbed;
 import io.driftwood.torture.record.LoadNames;
+import io.driftwood.torture.record.Clock;
 import io.driftwood.torture.record.Recorder;
 import java.time.Duration;
 import java.util.List;
 
 /**
- * Changes both tokens and the certificates under load, as docs/operating/security.md says. No call may fail. Between the steps it
+ * Changes both tokens and the certificates under load, as docs/operating/security.md says, with no restart. No call may fail. Between the steps it
  * tries each node's door with what should open it, and with what should not.
  */
 public final class CredentialRotation {
@@ -26,7 +27,9 @@ public final class CredentialRotation {
     private static final List<String> CERTIFICATE = List.of("node/node.pem", "node/node.key");
     private static final Duration KNOCK = Duration.ofSeconds(2);
     private static final long JOIN_MS = 12_000;
-    private static final long RECONNECT_S = 60;
+
+    /** Twice what guarantee 14 gives a process to follow its files. */
+    private static final long STEP_MS = 4_000;
 
     private final Testbed testbed;
     private final StatusPoller poller;
@@ -47,39 +50,28 @@ public final class CredentialRotation {
     public void perform() {
         inUse.copyTo(old);
         fresh.make();
-        MaintenanceScenario maintenance = new MaintenanceScenario(testbed, poller, recorder);
         Recorder.Entry scenario = recorder.begin(LoadNames.WATCH, "maintenance", "");
         tryTokens("old", old, true);
         tryTokens("new", fresh, false);
 
         inUse.take(AUTHORITIES, old, fresh);
         inUse.take(DIGESTS, old, fresh);
-        maintenance.restartInTurn();
+        Clock.sleepMs(STEP_MS);
         tryTokens("old", old, true);
         tryTokens("new", fresh, true);
 
         inUse.take(TOKENS, fresh);
-        restartUsers();
         inUse.take(CERTIFICATE, fresh);
-        maintenance.restartInTurn();
+        Clock.sleepMs(STEP_MS);
 
         inUse.take(AUTHORITIES, fresh);
         inUse.take(DIGESTS, fresh);
-        maintenance.restartInTurn();
-        restartUsers();
+        Clock.sleepMs(STEP_MS);
         tryTokens("old", old, false);
         tryTokens("new", fresh, true);
         tryOthers();
         scenario.done(0);
         tryNewNode();
-    }
-
-    private void restartUsers() {
-        poller.reconnect(ClusterAccess.with(testbed.seeds(), testbed.nameFile(), inUse));
-        for (ProgramProcess program : testbed.programs()) {
-            if (!program.reconnect(RECONNECT_S))
-                throw new IllegalStateException(program.name() + " could not go on with new credentials");
-        }
     }
 
     private void tryTokens(String age, CredentialFiles keys, boolean good) {

@@ -23,7 +23,7 @@ public record MaintenanceScenario(Testbed testbed, StatusPoller poller, Recorder
         scenario.done(0);
     }
 
-    void restartInTurn() {
+    private void restartInTurn() {
         for (NodeProcess node : testbed.nodes()) restart(node);
     }
 

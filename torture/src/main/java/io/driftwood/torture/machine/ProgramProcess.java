@@ -99,14 +99,6 @@ public final class ProgramProcess {
         process.destroyForcibly().onExit().join();
     }
 
-    /** Has it close its connections, and open new ones. False if its loads don't start again. */
-    public boolean reconnect(long limitS) {
-        tell(STOP);
-        if (assignment == null || !awaitWord(STOPPED, limitS)) return false;
-        tell(assignment);
-        return awaitWord(STARTED, limitS);
-    }
-
     /** Starts a successor on the same assignment. */
     public void replace() {
         kill();
