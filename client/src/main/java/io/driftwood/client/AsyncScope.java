@@ -378,10 +378,11 @@ public final class AsyncScope {
         if (leaseMs > Limit.MESSAGE_LEASE_MS.max())
             throw new BadArgumentException(Limit.MESSAGE_LEASE_MS.exceededBy(leaseMs));
         HandleOwner holder = owner.forChannels();
+        var acknowledger = new LeasedMessage.Acknowledger(lease -> acknowledge(List.of(lease)), this::timeoutNs);
         ReceiveCall<R> call = new ReceiveCall.Leasing<>(
                 holder,
                 all -> result.apply(all.stream()
-                        .map(held -> new LeasedMessage<Message>(this, holder, held, message -> message))
+                        .map(held -> new LeasedMessage<Message>(acknowledger, holder, held, message -> message))
                         .toList()));
         return call.start(channel, new LeaseTerms(channel.id, most, leaseMs), Options.nanos(timeout), timeoutNs());
     }

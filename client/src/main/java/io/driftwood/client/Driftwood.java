@@ -287,6 +287,13 @@ public final class Driftwood implements AutoCloseable {
         return !engine().isOnAnyLoop();
     }
 
+    /** For collections: the program holds one, so its root is checked in the background (D5), until that is stopped or it expires. */
+    public void keepChecking(NamedRoot root) {
+        Engine engine = engine();
+        root.delegation.isHeld = true;
+        engine.post(() -> engine.program.delegations.open.add(root.delegation));
+    }
+
     /** How many times it has written to a socket. Calls that are made together share these. */
     public long packetsSent() {
         return membership.current().connection().packetsSent();

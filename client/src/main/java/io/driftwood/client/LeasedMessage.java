@@ -1,10 +1,10 @@
 package io.driftwood.client;
 
 import io.driftwood.client.internal.channels.HeldMessage;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 
 /**
  * A message that is still in its channel, and that no other call is given while the lease lasts. To acknowledge it removes it.
@@ -21,24 +21,27 @@ import java.util.function.Function;
 public final class LeasedMessage<T> {
     final HandleOwner owner;
     final HeldMessage held;
-    private final AsyncScope scope;
+    private final Acknowledger acknowledger;
     private final Function<Message, T> reader;
 
     /** A commit can overtake a release on the way, so the shard cannot be left to refuse it. Mapped leases share this. */
     final AtomicBoolean released;
 
-    LeasedMessage(AsyncScope scope, HandleOwner owner, HeldMessage held, Function<Message, T> reader) {
-        this(scope, owner, held, reader, new AtomicBoolean());
+    /** Its scope's call, and how long that may take. */
+    record Acknowledger(Function<LeasedMessage<?>, CompletableFuture<Void>> call, LongSupplier timeoutNs) {}
+
+    LeasedMessage(Acknowledger acknowledger, HandleOwner owner, HeldMessage held, Function<Message, T> reader) {
+        this(acknowledger, owner, held, reader, new AtomicBoolean());
     }
 
     private LeasedMessage(
-            AsyncScope scope,
+            Acknowledger acknowledger,
             HandleOwner owner,
             HeldMessage held,
             Function<Message, T> reader,
             AtomicBoolean released) {
         this.released = released;
-        this.scope = scope;
+        this.acknowledger = acknowledger;
         this.owner = owner;
         this.held = held;
         this.reader = reader;
@@ -70,11 +73,11 @@ public final class LeasedMessage<T> {
      */
     public void acknowledge() {
         owner.engine.checkMayBlock();
-        owner.engine.await(acknowledgeAsync(), scope.timeoutNs());
+        owner.engine.await(acknowledgeAsync(), acknowledger.timeoutNs.getAsLong());
     }
 
     public CompletableFuture<Void> acknowledgeAsync() {
-        return scope.acknowledge(List.of(this));
+        return acknowledger.call.apply(this);
     }
 
     /** Gives the message back, unless it has been acknowledged. It does not wait, and cannot fail. */
@@ -85,6 +88,6 @@ public final class LeasedMessage<T> {
 
     /** The same lease, whose {@link #message} is what the function makes of this one's, each time that it is asked for. */
     public <U> LeasedMessage<U> map(Function<T, U> function) {
-        return new LeasedMessage<>(scope, owner, held, reader.andThen(function), released);
+        return new LeasedMessage<>(acknowledger, owner, held, reader.andThen(function), released);
     }
 }

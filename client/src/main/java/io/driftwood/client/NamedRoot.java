@@ -24,14 +24,7 @@ public final class NamedRoot {
         delegation.onDoubt = task;
     }
 
-    /** The program holds the structure, so from now on the root is also checked in the background (D5), until that ends or expires. */
-    public void heldBy(Driftwood heap) {
-        Engine engine = heap.engine();
-        delegation.isHeld = true;
-        engine.post(() -> engine.program.delegations.open.add(delegation));
-    }
-
-    /** Ends those checks. */
+    /** See {@link Driftwood#keepChecking}. */
     public void stopChecking() {
         delegation.isHeld = false;
     }

@@ -21,7 +21,8 @@ final class OpenCalls {
     /** Small writes take no lock until they fill one part in so many of the client's share. */
     private static final int UNGROUPED_PARTS = 8;
 
-    // With the reserve, values get three fifths of the client's share, and their requests the half of a loop's that one shard may have.
+    // With the reserve, values get three fifths of the client's share, and their requests the half of a loop's that one
+    // shard may have.
     private static final int VALUES_SIXTEENTHS = 9;
     private static final int TO_BE_SENT_SIXTEENTHS = 7;
 

@@ -4,7 +4,6 @@ import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.client.internal.routing.Way;
-import io.driftwood.testing.KnownBug;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -23,8 +22,7 @@ class AdmittedValuesTest {
                 while (calls.makeRoomForValue(2L * VALUE_BYTES, VALUE_BYTES, structure) != null) admitted++;
             assertTrue(admitted > 100, admitted + " were let in");
             for (int sent = 0; sent < admitted; sent++)
-                assertNotNull(
-                        calls.makeRoom(VALUE_BYTES, () -> new Way(Set.of(), Set.of())), sent + " of " + admitted);
+                assertNotNull(calls.makeRoom(VALUE_BYTES, () -> new Way(Set.of(), Set.of())), sent + " of " + admitted);
         }
     }
 }

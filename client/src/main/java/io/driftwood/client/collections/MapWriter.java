@@ -80,7 +80,13 @@ final class MapWriter<V> {
             return call.apply(write);
         }
         EntryWrite<V> encoded = new EntryWrite<>(write.key(), write.condition(), write.value(), draft);
-        return scope.raw().async().<@Nullable Handle<V>>holding(2 * bytes + overheadBytes, bytes + REQUEST_OVERHEAD_BYTES, tree.root, () -> call.apply(encoded));
+        return scope.raw()
+                .async()
+                .<@Nullable Handle<V>>holding(
+                        2 * bytes + overheadBytes,
+                        bytes + REQUEST_OVERHEAD_BYTES,
+                        tree.root,
+                        () -> call.apply(encoded));
     }
 
     /** Gives what the key had, whether or not the condition held. */

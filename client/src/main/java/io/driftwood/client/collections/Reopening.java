@@ -66,7 +66,7 @@ final class Reopening<T> {
         NamedRoot root = this.name.root();
         if (root == null) return;
         root.whenInDoubt(() -> doubt(root));
-        root.heldBy(heap);
+        heap.keepChecking(root);
     }
 
     /** It changes whenever {@link #get} may have to block. */
@@ -177,7 +177,7 @@ final class Reopening<T> {
                 // The old parts hold nothing now. Were they closed, a stream that still has them would be told that,
                 // and not "expired".
                 held = new Held<>(rejoins, fresh, State.IN_USE);
-                if (!isPinned) root.heldBy(heap);
+                if (!isPinned) heap.keepChecking(root);
                 return fresh;
             }
         }
