@@ -185,6 +185,10 @@ class BlockedLoopTest {
 
     @Test
     void norOneWhoseStepIsOnAnotherLoop(EmbeddedCluster cluster) {
+        assertStepOnAnotherLoopRuns(cluster);
+    }
+
+    private void assertStepOnAnotherLoopRuns(EmbeddedCluster cluster) {
         try (Driftwood heap = Driftwood.connect(cluster.options().loops(2, 2))) {
             assertNull(heap.scope().getRoot("none"));
             assertTimeoutPreemptively(
@@ -201,14 +205,14 @@ class BlockedLoopTest {
     @Test
     void aCallerRunsItsOwnStepsIfThereAreNoVirtualThreads(EmbeddedCluster cluster) {
         try (var _ = new PinnedCarriers()) {
-            norOneWhoseStepIsOnAnotherLoop(cluster);
+            assertStepOnAnotherLoopRuns(cluster);
         }
     }
 
     @Test
     void evenIfTheyAreSeveral(Driftwood heap) {
         try (var _ = new PinnedCarriers()) {
-            norACallOfSeveralStepsThatIsAnsweredAmongThem(heap);
+assertTimeoutPreemptively(Duration.ofSeconds(6), () -> HeldLoop.callBehind(heap, 4000, this::block, true));
         }
     }
 
@@ -216,7 +220,7 @@ class BlockedLoopTest {
     @KnownBug("many-blocked-callbacks")
     void norDoesAFutureWaitThen(Driftwood heap) {
         try (var _ = new PinnedCarriers()) {
-            norAFutureThatIsAnsweredAmongThem(heap);
+assertDoesNotThrow(() -> HeldLoop.futureBehind(heap, 4000, this::block).get(6, TimeUnit.SECONDS));
         }
     }
 
