@@ -675,7 +675,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [put-after-rejoin-escapes-commit](put-after-rejoin-escapes-commit.md) | after a rejoin, a body that had not waited for its put committed the rest | fixed |
 | [queued-sends-pass-their-deadline](queued-sends-pass-their-deadline.md) | a send with a deadline of 10 ms took 50 | fixed |
 | [read-ahead-starves-slow-body](read-ahead-starves-slow-body.md) | after one loss, a body that thinks before it reads never committed | fixed |
-| [refused-connect-leaves-immortal-program](refused-connect-leaves-immortal-program.md) | a connect that was refused can leave a program in the cluster | **open** |
+| [refused-connect-leaves-immortal-program](refused-connect-leaves-immortal-program.md) | a connect that was refused can leave a program in the cluster | fixed |
 | [restart-beside-a-death](restart-beside-a-death.md) | a process that crashes beside a dead node leaves their shards waiting for an operator | **open** |
 | [restored-key-leaves-derived-index](restored-key-leaves-derived-index.md) | a search by a derived key missed a restored entry, and a view's | fixed |
 | [size-in-a-views-scope](size-in-a-views-scope.md) | a live map's `size` took a view's scope, and gave the live size | fixed |

@@ -44,6 +44,14 @@ public sealed interface DirectoryRecord {
         }
     }
 
+    /** T3: the lease that the program has asked for, in place of the one that it joined with. Only from protocol 12. */
+    record SetLease(int program, LeaseRange lease) implements DirectoryRecord {
+        @Override
+        public void write(Writer out) {
+            lease.write(out.code(DirectoryRecordType.SET_LEASE).i32(program));
+        }
+    }
+
     /** @param boundary the one that the program named when it closed, or 0 (Q4) */
     record ExpireProgram(int program, long boundary) implements DirectoryRecord {
         @Override
@@ -123,6 +131,7 @@ public sealed interface DirectoryRecord {
             case ADOPT_CLUSTER -> new AdoptCluster(ClusterIdentity.read(in));
             case SET_MAP -> new SetMap(ClusterMap.read(in));
             case ADD_PROGRAM -> new AddProgram(in.i64(), in.string(), in.i32(), in.u16(), LeaseRange.read(in));
+            case SET_LEASE -> new SetLease(in.i32(), LeaseRange.read(in));
             case EXPIRE_PROGRAM -> new ExpireProgram(in.i32(), in.i64());
             case BEGIN_CYCLE -> new BeginCycle(OutageBoundary.read(in));
             case ADVANCE_FOUNDING -> new AdvanceFounding(FoundingProgress.read(in));

@@ -10,6 +10,7 @@ enum DirectoryRecordType implements Coded {
     SET_MAP(1),
     ADD_PROGRAM(2),
     EXPIRE_PROGRAM(3),
+    SET_LEASE(47),
     BEGIN_CYCLE(4),
     COMPLETE_CYCLE(5),
     SKIP_CYCLES(10),

@@ -74,6 +74,7 @@ public final class DirectoryState {
             }
             case DirectoryRecord.AddProgram(long nonce, String name, int token, int newestProtocol, LeaseRange lease) ->
                 programs.join(nonce, name, token, newestProtocol, lease);
+            case DirectoryRecord.SetLease(int program, LeaseRange lease) -> programs.setLease(program, lease);
             case DirectoryRecord.ExpireProgram(int program, long named) -> expire(program, named);
             case DirectoryRecord.BeginCycle(OutageBoundary next) -> {
                 cycles = cycles.begin(cycles.begun() + 1);

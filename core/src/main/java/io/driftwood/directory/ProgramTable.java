@@ -46,6 +46,14 @@ public final class ProgramTable {
         fence = null;
     }
 
+    void setLease(int id, LeaseRange lease) {
+        ProgramEntry old = live.get(id);
+        if (old == null) return;
+        ProgramEntry entry = new ProgramEntry(id, old.nonce, old.name, old.token, old.newestProtocol, lease);
+        live.put(id, entry);
+        byNonce.put(entry.nonce, entry);
+    }
+
     private void add(ProgramEntry entry) {
         live.put(entry.id, entry);
         usersOfToken.merge(entry.token, 1, Integer::sum);

@@ -186,7 +186,10 @@ final class NodeLoop implements LoopView {
 
     private void fromProgram(MessageType type, int group, Link from, Reader body) {
         int program = header.read(body).program();
-        boolean forDirectory = type == MessageType.RENEW || type == MessageType.LEAVE || type == MessageType.REPORTED;
+        boolean forDirectory = type == MessageType.CONFIRM_JOIN
+                || type == MessageType.RENEW
+                || type == MessageType.LEAVE
+                || type == MessageType.REPORTED;
         if (forDirectory != (group == Refs.DIRECTORY)) throw new MalformedException(type + " is not for that group");
         ProgramKeys keys = knownKeys;
         if (keys != null && !keys.isValid(program, header.key()))

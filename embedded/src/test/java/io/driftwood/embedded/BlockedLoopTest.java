@@ -212,7 +212,7 @@ class BlockedLoopTest {
     @Test
     void evenIfTheyAreSeveral(Driftwood heap) {
         try (var _ = new PinnedCarriers()) {
-assertTimeoutPreemptively(Duration.ofSeconds(6), () -> HeldLoop.callBehind(heap, 4000, this::block, true));
+            assertTimeoutPreemptively(Duration.ofSeconds(6), () -> HeldLoop.callBehind(heap, 4000, this::block, true));
         }
     }
 
@@ -220,7 +220,8 @@ assertTimeoutPreemptively(Duration.ofSeconds(6), () -> HeldLoop.callBehind(heap,
     @KnownBug("many-blocked-callbacks")
     void norDoesAFutureWaitThen(Driftwood heap) {
         try (var _ = new PinnedCarriers()) {
-assertDoesNotThrow(() -> HeldLoop.futureBehind(heap, 4000, this::block).get(6, TimeUnit.SECONDS));
+            assertDoesNotThrow(
+                    () -> HeldLoop.futureBehind(heap, 4000, this::block).get(6, TimeUnit.SECONDS));
         }
     }
 

@@ -36,6 +36,8 @@ public enum MessageType implements Coded {
     JOIN(13, Sender.ANYONE),
     JOINED(14, Sender.NODE),
     JOIN_REFUSED(32, Sender.NODE),
+    CONFIRM_JOIN(113, Sender.PROGRAM),
+    JOIN_CONFIRMED(114, Sender.NODE),
     RENEW(15, Sender.PROGRAM),
     RENEWED(16, Sender.NODE),
     LEAVE(17, Sender.PROGRAM),

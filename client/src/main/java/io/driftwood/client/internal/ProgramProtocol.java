@@ -53,6 +53,7 @@ import io.driftwood.wire.message.BarriersMessage;
 import io.driftwood.wire.message.ExpiredMessage;
 import io.driftwood.wire.message.GatherDeclinedMessage;
 import io.driftwood.wire.message.HintsMessage;
+import io.driftwood.wire.message.JoinConfirmedMessage;
 import io.driftwood.wire.message.JoinRefusedMessage;
 import io.driftwood.wire.message.JoinedMessage;
 import io.driftwood.wire.message.LeaveMessage;
@@ -180,6 +181,7 @@ public final class ProgramProtocol implements Actor {
                 () -> roots.handles() + others.handles(),
                 attempts,
                 why -> close(why, () -> {}));
+        sessions.whyUnready = this.first.lease::whyUnready;
         if (first != null) startBeside(first);
     }
 
@@ -441,6 +443,7 @@ public final class ProgramProtocol implements Actor {
                     lease.joined(from, joined);
                 }
             }
+            case JOIN_CONFIRMED -> lease.confirmed(from, JoinConfirmedMessage.read(in));
             case JOIN_REFUSED -> lease.refused(JoinRefusedMessage.read(in));
             case RENEWED -> {
                 lease.heard(from);

@@ -33,6 +33,7 @@ import io.driftwood.wire.Slowness;
 import io.driftwood.wire.Writer;
 import io.driftwood.wire.activity.AttemptCounts;
 import io.driftwood.wire.activity.RecentAttempts;
+import io.driftwood.wire.message.ConfirmJoinMessage;
 import io.driftwood.wire.message.JoinMessage;
 import io.driftwood.wire.message.LeaveMessage;
 import io.driftwood.wire.message.RenewMessage;
@@ -268,6 +269,8 @@ public final class Coordinator {
                 if (body.hasMore())
                     attempts.add(program, AttemptCounts.read(body).checked(), clock.getAsLong());
             }
+            case CONFIRM_JOIN ->
+                leases.confirm(program, from, ConfirmJoinMessage.read(body).leaseMs());
             case LEAVE -> leases.leave(program, from, LeaveMessage.read(body));
             case REPORTED -> gc().reported(program, ReportedMessage.read(body));
             default -> throw new MalformedException(type + " is not for the directory");

@@ -15,7 +15,9 @@ import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Shortage;
 import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.ConfirmJoinMessage;
 import io.driftwood.wire.message.ExpiredMessage;
+import io.driftwood.wire.message.JoinConfirmedMessage;
 import io.driftwood.wire.message.JoinMessage;
 import io.driftwood.wire.message.JoinRefusedMessage;
 import io.driftwood.wire.message.JoinedMessage;
@@ -40,6 +42,7 @@ import org.slf4j.LoggerFactory;
 final class LeaseManager {
     private static final Logger LOG = LoggerFactory.getLogger(LeaseManager.class);
     private static final int MAX_JOINING = 1024;
+    private static final LeaseRange PROVISIONAL = LeaseRange.exactly(ConfirmJoinMessage.PROVISIONAL_LEASE_MS);
 
     /** However short its lease, a program has this long to report: it may hold millions of handles, or wait for a failover. */
     private static final long MIN_REPORT_MS = 30_000;
@@ -70,6 +73,7 @@ final class LeaseManager {
         /** What the heap held when the program was last heard from, or as soon after as was known. */
         long grownBytesThen;
 
+        boolean isConfirming;
         boolean ending;
         boolean wasRestarted;
         boolean isLeaving;
@@ -105,9 +109,8 @@ final class LeaseManager {
     void join(Link from, JoinMessage join) {
         long nonce = join.nonce();
         String name = join.name();
-        long leaseMs = join.leaseMs();
+        LeaseRange range = rangeOf(join.leaseMs());
         int token = from.token().hashCode();
-        if (leaseMs < -1) throw new MalformedException("a lease can't be negative");
         if (join.cluster() != 0 && join.cluster() != state.map().cluster()) {
             refuse(from, nonce, "the nodes that it knew now belong to another cluster");
         } else if (state.programs.joinedWith(nonce) != null) {
@@ -128,7 +131,6 @@ final class LeaseManager {
             joiningWithToken.merge(token, 1, Integer::sum);
             name = name.substring(0, Math.min(name.length(), ProgramTable.MAX_NAME_CHARS));
             name = name.replaceAll("\\p{Cc}", "?"); // It ends up in logs and on operators' terminals.
-            LeaseRange range = leaseMs == 0 ? host.settings().lease() : LeaseRange.exactly(leaseMs);
             proposals.commit(new DirectoryRecord.AddProgram(nonce, name, token, from.newestVersion(), range), () -> {
                 joining.remove(nonce);
                 joiningWithToken.merge(token, -1, Integer::sum);
@@ -137,6 +139,28 @@ final class LeaseManager {
                 if (joined != null) LOG.info("Program {} ({}) has joined, as {}", joined.id(), joined.name(), from);
                 sendJoined(from, nonce);
             });
+        }
+    }
+
+    private LeaseRange rangeOf(long leaseMs) {
+        if (leaseMs < -1) throw new MalformedException("a lease can't be negative");
+        return leaseMs == 0 ? host.settings().lease() : LeaseRange.exactly(leaseMs);
+    }
+
+    /** For a live program, which asks until it is answered. */
+    void confirm(int id, Link from, long leaseMs) {
+        LeaseRange wanted = rangeOf(leaseMs);
+        LeaseState lease = lease(id);
+        if (state.map().protocol() < ConfirmJoinMessage.SINCE_PROTOCOL || lease.isConfirming || lease.ending) return;
+        LeaseRange present = Objects.requireNonNull(state.programs.live(id)).lease();
+        if (present.equals(PROVISIONAL) && !wanted.equals(PROVISIONAL)) {
+            lease.isConfirming = true;
+            proposals.commit(new DirectoryRecord.SetLease(id, wanted), () -> {
+                lease.isConfirming = false;
+                if (state.programs.live(id) != null) confirm(id, from, leaseMs);
+            });
+        } else {
+            silences.answer(id, () -> send(from, new JoinConfirmedMessage(present.minMs())));
         }
     }
 

@@ -1,6 +1,7 @@
 package io.driftwood.client.internal.lease;
 
 import static io.driftwood.client.internal.common.ProgramLoop.MS;
+import static io.driftwood.wire.message.ConfirmJoinMessage.PROVISIONAL_LEASE_MS;
 
 import io.driftwood.client.internal.common.AttemptLog;
 import io.driftwood.client.internal.common.CallFailure;
@@ -15,6 +16,8 @@ import io.driftwood.wire.Refs;
 import io.driftwood.wire.VersionRange;
 import io.driftwood.wire.Writer;
 import io.driftwood.wire.activity.AttemptCounts;
+import io.driftwood.wire.message.ConfirmJoinMessage;
+import io.driftwood.wire.message.JoinConfirmedMessage;
 import io.driftwood.wire.message.JoinMessage;
 import io.driftwood.wire.message.JoinRefusedMessage;
 import io.driftwood.wire.message.JoinedMessage;
@@ -28,11 +31,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * The program's lease (Gray and Cheriton; rule T3): joining, renewing and leaving. Only the directory's clock decides
  * when it has run out, unless the cluster has gone back in time (F7), and no request ever waits for it.
+ *
+ * <p>A JOIN may be logged after its connect has been refused, so it asks for a short lease. The program asks for its own once it has the
+ * answer. That too may be logged at any time, so from then on the connect succeeds, at its deadline if need be. Until the lease is
+ * known to be logged the program makes no request, and so has nothing to lose by the short one.
  */
 public final class Lease {
     private static final long RETRY_NS = 100 * MS;
     private static final long RENEW_NS = 500 * MS;
     private static final long LEAVE_NS = 3000 * MS;
+    private static final CallFailure UNCONFIRMED =
+            CallFailure.refused("the cluster's directory has been out of reach since the program joined");
 
     private final ProgramLoop loop;
     private final MessageEncoder encoder;
@@ -43,6 +52,12 @@ public final class Lease {
     private final Consumer<CallFailure> giveUp;
 
     private State state = State.OUTSIDE;
+
+    /** Whether the directory may have only the short lease. */
+    private volatile boolean isProvisional;
+
+    private boolean hasConfirmed;
+    private long wantedMs;
     private String name = "";
     private @Nullable String refusal;
     private long leaseMs;
@@ -91,7 +106,7 @@ public final class Lease {
     public void join(String name, long leaseMs, long timeoutNs, Caller<Void> caller) {
         Invariants.check(state == State.OUTSIDE, "T3: a program joins once");
         this.name = name;
-        this.leaseMs = leaseMs;
+        wantedMs = leaseMs;
         state = State.JOINING;
         nonce = loop.random().nextLong();
         joining = caller;
@@ -112,13 +127,15 @@ public final class Lease {
         if (state == State.GONE) return;
         redirects = 0;
         if (joining != null && loop.now() - giveUpNs >= 0) {
-            giveUp.accept(CallFailure.refused(whyNotJoined()));
+            if (hasConfirmed) connected();
+            else giveUp.accept(CallFailure.refused(whyNotJoined()));
         } else if (isLeaving() && loop.now() - giveUpNs >= 0) {
             gone();
             return;
         }
         if (joining != null || coordinator.unanswered() > 1) maps.refresh();
-        if (state != State.JOINED || coordinator.unanswered() > 0 || loop.now() - renewNs >= 0) speak();
+        if (state != State.JOINED || isProvisional || coordinator.unanswered() > 0 || loop.now() - renewNs >= 0)
+            speak();
         long periodNs = state == State.JOINED && coordinator.unanswered() > 1 ? 2 * RETRY_NS : RETRY_NS;
         loop.afterEvenIfEnded(periodNs, this::tick);
     }
@@ -149,12 +166,18 @@ public final class Lease {
             return;
         }
         switch (state) {
-            case JOINING, ABANDONING ->
+            case JOINING, ABANDONING -> {
+                boolean isLong = wantedMs <= 0 || wantedMs > PROVISIONAL_LEASE_MS;
+                isProvisional |= isLong && inForce >= ConfirmJoinMessage.SINCE_PROTOCOL;
+                long firstMs = isProvisional ? PROVISIONAL_LEASE_MS : wantedMs;
                 send(
                         node,
                         new JoinMessage(
-                                nonce, name, leaseMs, maps.routes().map().cluster()));
+                                nonce, name, firstMs, maps.routes().map().cluster()));
+            }
             case JOINED -> {
+                hasConfirmed |= isProvisional && maps.hasOpenRootShard();
+                if (isProvisional && hasConfirmed) send(node, new ConfirmJoinMessage(wantedMs));
                 renewNs = loop.now() + (leaseMs > 0 ? Math.min(RENEW_NS, leaseMs * MS / 4) : RENEW_NS);
                 Writer frame = encoder.frame(Refs.DIRECTORY, new RenewMessage(handles.getAsLong()));
                 AttemptCounts counts = attempts.take();
@@ -173,10 +196,27 @@ public final class Lease {
     public void mapChanged() {
         if ((state == State.JOINING || state == State.STANDING_IN) && coordinator.unanswered() == 0) speak();
         if (state != State.JOINED || joining == null || !maps.hasOpenRootShard()) return;
+        if (!isProvisional) connected();
+        else if (!hasConfirmed) speak();
+    }
 
+    private void connected() {
         Caller<Void> caller = joining;
         joining = null;
-        caller.done(null);
+        if (caller != null) caller.done(null);
+    }
+
+    public void confirmed(Link from, JoinConfirmedMessage confirmed) {
+        if (state != State.JOINED || !hasConfirmed) return;
+        leaseMs = Math.min(confirmed.leaseMs(), Integer.MAX_VALUE);
+        isProvisional = false;
+        heard(from);
+        connected();
+    }
+
+    /** Why the program may make no request yet, or null. Any of its loops may ask. */
+    public @Nullable CallFailure whyUnready() {
+        return isProvisional ? UNCONFIRMED : null;
     }
 
     /** A redirect has named another coordinator. */

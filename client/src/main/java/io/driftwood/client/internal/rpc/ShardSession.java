@@ -125,6 +125,8 @@ public final class ShardSession implements LeaderLocator.Pinger {
     /** Returns what keeps the request out, or null if it is queued. */
     @Nullable
     CallFailure offer(Request request) {
+        CallFailure unready = sessions.whyUnready.get();
+        if (unready != null) return unready;
         CallFailure refusal = queues.refusal(request, parked);
         if (refusal != null) {
             sessions.shedder.overflowed(loop.now());

@@ -3,6 +3,7 @@ package io.driftwood.client.internal.rpc;
 import static io.driftwood.client.internal.common.ProgramLoop.MS;
 
 import io.driftwood.client.internal.common.ByShard;
+import io.driftwood.client.internal.common.CallFailure;
 import io.driftwood.client.internal.common.MessageEncoder;
 import io.driftwood.client.internal.common.ProgramLoop;
 import io.driftwood.client.internal.routing.LeaderLocators;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One session for each shard in use. A turn or a tick visits only those with something to do. */
@@ -77,6 +79,9 @@ public final class ShardSessions {
 
     /** As it came when the program joined (T5). */
     byte[] fence = {};
+
+    /** T3: what every request is refused with, if that is not null. */
+    public Supplier<@Nullable CallFailure> whyUnready = () -> null;
 
     public final KnownShortages shortages;
     public final RollCall rollCall;
