@@ -778,3 +778,4 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [starved-leader-refuses-calls](starved-leader-refuses-calls.md) | a leader whose machine turns too slow keeps the lead while calls fail | fixed |
 | [undo-refused-as-stale](undo-refused-as-stale.md) | some of an older program's undos were refused, which 0.2.0 stored | fixed; what its manual refuses is refused |
 | [cancelled-task-drops-message](cancelled-task-drops-message.md) | a cancelled `asyncio` task drops the message that its thread goes on to receive | **open** |
+| [terminated-gateway-says-closed](terminated-gateway-says-closed.md) | a gateway that got SIGTERM told Python that the heap had been closed | fixed |

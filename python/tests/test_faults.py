@@ -121,11 +121,12 @@ def test_a_bank_that_java_and_python_share_balances_while_nodes_and_gateways_are
     assert (wrong_totals, by_java > 0) == (0, True)
 
 
-def test_a_write_that_a_dead_gateway_had_is_unknown_and_its_numbers_name_nothing(own: Heap) -> None:
+@pytest.mark.parametrize("death", [signal.SIGKILL, signal.SIGTERM])
+def test_a_write_that_a_dead_gateway_had_is_unknown_and_its_numbers_name_nothing(own: Heap, death: int) -> None:
     with own.scope() as scope:
         old, channel = scope.create(Note("old")), scope.open_channel(1)
         scope.send(channel, Note("fills it"))
-        threading.Timer(0.5, os.kill, (own.gateway_pid, signal.SIGKILL)).start()
+        threading.Timer(0.5, os.kill, (own.gateway_pid, death)).start()
         with pytest.raises(driftwood.OutcomeUnknownError) as unknown:
             scope.send(channel, Note("waits"))
         with pytest.raises(driftwood.ExpiredError) as nobody_knows:

@@ -126,6 +126,8 @@ final class Pipes {
     }
 
     void fail(@Nullable Object id, int code, String message, @Nullable Map<String, ?> data) {
+        // A signal closes the clients as the JVM exits. To the caller that is the gateway's death, and no close of its own.
+        if (isJvmExiting()) hangUp();
         send(json -> {
             json.writePOJOField("id", id);
             json.writeObjectFieldStart("error");
@@ -134,6 +136,24 @@ final class Pipes {
             if (data != null) json.writePOJOField("data", data);
             json.writeEndObject();
         });
+    }
+
+    /** Not by a hook of our own, since hooks run in no order. */
+    private static boolean isJvmExiting() {
+        try {
+            Runtime.getRuntime().removeShutdownHook(Thread.currentThread());
+            return false;
+        } catch (IllegalStateException exiting) {
+            return true;
+        }
+    }
+
+    private void hangUp() {
+        try {
+            out.close();
+        } catch (IOException callerHasGone) {
+            ended.complete(null);
+        }
     }
 
     void tell(String method, Map<String, ?> params) {
