@@ -549,7 +549,8 @@ final class Interpreter {
         // could come first and fail, and then so would every later one: the chain of forwarders would grow for ever.
         if (state.incoming.isArriving(heap.refAt(slot))) throw new RequestFailure(Outcome.FROZEN);
         state.space.checkRoom(Table.MOVES, Move.ROW_BYTES);
-        long move = state.outgoing.start(slot, home, destination);
+        long move = state.outgoing.start(
+                slot, home, destination, state.protocol >= OutgoingMigrations.EARLY_COPIES_SINCE_PROTOCOL);
         mutator.onRollback(state.outgoing::cancelLatest);
         return move;
     }

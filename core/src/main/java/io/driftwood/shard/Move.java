@@ -48,7 +48,10 @@ final class Move {
     final int destination;
     Stage stage = Stage.SAVE;
 
-    /** At DROP it is no copy, but an object of this shard that has the references of the body that was sent. Or null, if that had none. */
+    /**
+     * At DROP it is no copy, but an object of this shard that has the references of the body that was sent. Or null, if that had none. At SAVE
+     * it is the same, if that has been made ahead.
+     */
     long copy;
 
     /** Not replicated: whether this member has heard that the copy has its id. */

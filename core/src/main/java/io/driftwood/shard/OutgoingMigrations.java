@@ -30,6 +30,11 @@ final class OutgoingMigrations {
     /** So many may wait for each shard even when those that are down have taken every place. */
     private static final int FEW_MOVES = 4;
 
+    static final int EARLY_COPIES_SINCE_PROTOCOL = 12;
+
+    /** More than an object takes beside its references. */
+    private static final int COPY_OVERHEAD_BYTES = 64;
+
     private final Heap heap;
     private final ShardCollector collector;
     private final Mutator mutator;
@@ -55,8 +60,12 @@ final class OutgoingMigrations {
         this.collector = collector;
     }
 
-    /** Step 1. Returns the number of the move. The request ends in BUSY if too many are under way. */
-    long start(int slot, long home, int destination) {
+    /**
+     * Step 1. Returns the number of the move. The request ends in BUSY if too many are under way.
+     *
+     * @param copiesEarly whether a move that the overdraft could not call off takes its room now, or ends in HEAP_FULL
+     */
+    long start(int slot, long home, int destination, boolean copiesEarly) {
         if (copiesHaveIds.getAsBoolean()) {
             checkRoom(move -> move.needs(destination), FEW_MOVES);
             if (!heap.isLocal(home)) checkRoom(move -> move.needs(Refs.shard(home)), FEW_MOVES);
@@ -67,8 +76,11 @@ final class OutgoingMigrations {
         long oldest = oldestTo(destination, Move.Stage.SAVE);
         if (oldest != 0 && started - oldest >= Limit.MIGRATIONS_PAST_OLDEST.max())
             throw RequestFailure.busy(Limit.MIGRATIONS_PAST_OLDEST);
+        long references = copiesEarly && !fitsOverdraft(slot) ? copyReferences(slot) : Refs.NULL;
         long id = ++started;
-        moves.put(id, new Move(id, heap.refAt(slot), home, destination));
+        Move begun = new Move(id, heap.refAt(slot), home, destination);
+        begun.copy = references;
+        moves.put(id, begun);
         heap.setFrozen(slot, true);
         collector.departing(slot);
         // The copy will point to these from another shard, and no program will say so in a root update.
@@ -76,6 +88,25 @@ final class OutgoingMigrations {
             collector.export(heap.getRef(slot, field));
         hasNews = true;
         return id;
+    }
+
+    /** Beside the moves that may need it, and those that have been called off. */
+    private boolean fitsOverdraft(int slot) {
+        long bytes = copyBytes(slot);
+        for (Move move : moves.values()) {
+            if (move.stage == Move.Stage.SAVE && move.copy == Refs.NULL) bytes += copyBytes(Refs.slot(move.object));
+            if (move.stage == Move.Stage.DROP && move.copy != Refs.NULL) {
+                long takenBytes = copyBytes(Refs.slot(move.copy));
+                if (takenBytes <= mutator.mostOverdraftBytes()) bytes += takenBytes;
+            }
+        }
+        return bytes <= mutator.mostOverdraftBytes();
+    }
+
+    /** At most: a cell is up to a sixteenth larger than its image. */
+    private long copyBytes(int slot) {
+        long refs = ObjectLayout.refs(heap.header(slot));
+        return refs == 0 ? 0 : refs * Long.BYTES * 17 / 16 + COPY_OVERHEAD_BYTES;
     }
 
     private void checkRoom(Predicate<Move> goesSameWay, int reserved) {
@@ -169,6 +200,7 @@ final class OutgoingMigrations {
         int slot = Refs.slot(move.object);
         check(heap.contains(move.object) && heap.isFrozen(slot), "T4: an object stays frozen until its copy is saved");
         heap.setFrozen(slot, false);
+        if (move.copy != Refs.NULL) collector.barrier().onUnpin(move.copy);
         if (copy == Refs.NULL) {
             failed.add(move.id, MoveOutcome.NO_ROOM);
             finish(move);
@@ -182,14 +214,14 @@ final class OutgoingMigrations {
 
     /**
      * Thaws an object whose copy has not been acknowledged. The destination may have saved one, or may yet, so what the body
-     * pointed to stays pinned until it has answered. A shard that has no room for that leaves the object frozen.
+     * pointed to stays pinned until it has answered. If that has no room yet, the object stays frozen until it has.
      */
     void callOff(long id) {
         Move move = moves.get(id);
         if (move == null || move.stage != Move.Stage.SAVE) return;
         int slot = Refs.slot(move.object);
         try {
-            mutator.withOverdraft(() -> move.copy = copyReferences(slot));
+            if (move.copy == Refs.NULL) mutator.withOverdraft(() -> move.copy = copyReferences(slot));
         } catch (RequestFailure full) {
             mutator.rollBack();
             return;
@@ -241,7 +273,10 @@ final class OutgoingMigrations {
      * would bring references to freed objects back to life.
      */
     void forEachPin(LongConsumer pin) {
-        for (Move move : moves.values()) if (move.pin() != Refs.NULL) pin.accept(move.pin());
+        for (Move move : moves.values()) {
+            if (move.pin() != Refs.NULL) pin.accept(move.pin());
+            if (move.stage == Move.Stage.SAVE && move.copy != Refs.NULL) pin.accept(move.copy);
+        }
     }
 
     void write(Writer out) {

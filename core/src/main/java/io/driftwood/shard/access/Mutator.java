@@ -98,9 +98,13 @@ public final class Mutator {
         return new RequestFailure(Outcome.HEAP_FULL, limitBytes);
     }
 
+    public long mostOverdraftBytes() {
+        return Math.min(limitBytes / OVERDRAFT_PART, MAX_OVERDRAFT_BYTES);
+    }
+
     /** Lets a change pass the limit. Only by so much, since any program can ask for one, as often as it likes. */
     public void withOverdraft(Runnable change) {
-        overdraftBytes = Math.min(limitBytes / OVERDRAFT_PART, MAX_OVERDRAFT_BYTES);
+        overdraftBytes = mostOverdraftBytes();
         try {
             change.run();
         } finally {
