@@ -137,7 +137,8 @@ public final class HeapList<T> implements AutoCloseable {
         if (page == null) return null;
         if (context instanceof TypedScope scope)
             return Handle.ofNullable(type, scope.raw().getRef(page, offset(index)));
-        View found = heap.awaitStep(((TypedTransaction) context).raw().followAsync(page, offset(index), ReadPath.NONE), false);
+        View found = heap.awaitStep(
+                ((TypedTransaction) context).raw().followAsync(page, offset(index), ReadPath.NONE), false);
         return found == null ? null : Handle.of(type, found.ref());
     }
 
@@ -217,7 +218,8 @@ public final class HeapList<T> implements AutoCloseable {
             }
             Draft draft = old == null
                     ? schema.encode(next)
-                    : tx.encodeInPlaceOf(tx.raw().await(tx.raw().recall(old.handle().ref())), next);
+                    : tx.encodeInPlaceOf(
+                            tx.raw().await(tx.raw().recall(old.handle().ref())), next);
             Place place = Place.near(pages(tx).make(tx, pageNumber(index)));
             set(tx, index, Handle.of(type, tx.raw().create(place, draft)));
             return next;
