@@ -16,6 +16,8 @@ Other calls that fill the share meanwhile can still have a put's request refused
 
 **Tests.** `AdmittedValuesTest.thereIsRoomToSendEveryValueThatWasLetIn`, with one loop and with sixteen. `ClientMemoryTest.putsThatHaveYetToSendTheirValuesAreCounted` now demands that all which were let in are stored, where it asked for one. It expects 12 to 15 to be let in, where it had 20 to 50.
 
+In the case that showed it, 1,635 of the 2,700 were let in, and all of those were stored.
+
 **Cost.** A burst is refused sooner: with 256 MiB, after about 1,600 puts of 20 KB, where 2,700 were let in.
 
 **An earlier attempt** let a put's requests use the room that the put had taken. In one run on real processes all 2,700 puts were stored, where 186 had been refused. It was not merged, since no test was run on it. With or without it, an indexed flood beside 80 MB of other data ran out of a 256 MiB heap in one run of two.

@@ -12,7 +12,7 @@
 
 A blocking call of several steps, such as a transaction, marks each as its own (`BlockingCalls`), and its caller runs those too.
 
-An asynchronous call that is answered among the blocked callbacks still waited in their queue. The client can't tell its callback from one that will block, except by giving it a thread. So past the limit, virtual threads now empty the queue, each calling the next before it runs a callback. A callback stays in the queue until its thread is really running, or a blocked caller could no longer find its own when the carriers are all taken.
+An asynchronous call that is answered among the blocked callbacks still waited in their queue. The client can't tell its callback from one that will block, except by giving it a thread. So virtual threads now empty a queue that has stood for 0.1 s, each calling the next before it runs a callback. At first they came only past the limit, but a loaded machine took over 6 s to start the 2,048. A callback stays in the queue until its thread is really running, or a blocked caller could no longer find its own when the carriers are all taken.
 
 **What is still open** is a JVM before 24. Java 17 has no virtual threads. In 21 to 23, one that blocks in a `synchronized` block keeps its carrier, so a few such callbacks would stop all of the application's virtual threads. These were weighed for those JVMs:
 

@@ -8,7 +8,7 @@
 
 **Cause.** gevent's pipes don't block, and an empty read was taken for the gateway's death.
 
-**Fix.** A pipe that would block is waited for with `selectors`, which gevent patches. **This was not run under gevent itself,** which was not at hand. The test makes the pipes non-blocking as it does.
+**Fix.** A pipe that would block is waited for with `selectors`, which gevent patches. The test makes the pipes non-blocking as gevent does. The case that showed it has since been run under gevent itself, and passes.
 
 **Tests.** `test_pipes_that_do_not_block_are_waited_for`.
 

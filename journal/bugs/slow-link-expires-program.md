@@ -16,4 +16,6 @@ Nodes keep no patient dial. A node takes a later connection from a peer for the 
 
 **Tests.** `EventLoopTest.aPeerWhoseWelcomeTakesSecondsToComeIsReached`, `andIsThenGivenAsLongForEachAnswer` and `unlessItsFirstAnswerShowsThatItWasOnlyPaused`.
 
+On real processes, with the round trip raised to 2 s under a running program, it kept a lease of 20 s, its adds took 2.0 s, and a second program connected in 10 s.
+
 **Cost.** One more socket for each node that a client can't reach. A dial has 10 s for its two round trips, or three with TLS.

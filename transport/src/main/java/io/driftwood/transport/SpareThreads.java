@@ -11,11 +11,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the callbacks that may block, in step 5 of {@link CallbackQueue}. Only {@link #runHere} may be called off the loop.
  *
- * <p>Platform threads come first, since a callback that spins would keep a carrier from the application. Past their limit, virtual threads
+ * <p>Platform threads come first, since a callback that spins would keep a carrier from the application. If the queue stands, virtual threads
  * take the rest, each calling the next. A callback stays in the queue until a thread is running, so its caller can still find it.
  */
 public final class SpareThreads {
@@ -24,6 +25,9 @@ public final class SpareThreads {
     private static final long MAX_HANDING_OUT_NS = 5_000_000;
     /** Past the limit there is one more this often, since all the others may be waiting for a callback that has no thread. */
     private static final long EXTRA_THREAD_NS = 100_000_000;
+
+    /** So long a queue may stand before others than the platform threads are called to it. */
+    private static final long LACK_NS = 100_000_000;
 
     private final Deque<Runnable> waiting = new ConcurrentLinkedDeque<>();
     private final Consumer<Runnable> runner;
@@ -34,6 +38,10 @@ public final class SpareThreads {
 
     private Runnable onLack = () -> {};
     private boolean hasAddedSinceLack;
+
+    /** Null unless the last turn has left callbacks waiting. */
+    private @Nullable Long lackDueNs;
+
     private long grewNs = System.nanoTime();
 
     SpareThreads(String name, Consumer<Runnable> runner) {
@@ -75,11 +83,25 @@ public final class SpareThreads {
         if (isFull && System.nanoTime() - grewNs >= EXTRA_THREAD_NS) {
             grewNs = System.nanoTime();
             threads.setMaximumPoolSize(Math.max(MAX_THREADS, threads.getPoolSize() + 1));
+        }
+        isFull = false;
+        if (!waiting.isEmpty()) startThreads(givenBack);
+        if (waiting.isEmpty()) lackDueNs = null;
+        else noteLack(System.nanoTime());
+    }
+
+    /** Every thread is in use, or the machine is slow to start them. */
+    private void noteLack(long nowNs) {
+        if (lackDueNs != null && nowNs - lackDueNs < 0) return;
+        if (lackDueNs != null) {
+            callVirtualThread();
             if (hasAddedSinceLack) onLack.run();
             hasAddedSinceLack = false;
         }
-        isFull = false;
-        if (waiting.isEmpty()) return;
+        lackDueNs = nowNs + LACK_NS;
+    }
+
+    private void startThreads(List<Runnable> givenBack) {
         long endNs = System.nanoTime() + MAX_HANDING_OUT_NS;
         do {
             Runnable first = waiting.poll();
@@ -89,7 +111,6 @@ public final class SpareThreads {
             } catch (RejectedExecutionException allInUse) {
                 waiting.addFirst(first);
                 isFull = true;
-                callVirtualThread();
                 return;
             } catch (OutOfMemoryError noThread) {
                 for (Runnable next = first; next != null; next = waiting.poll()) givenBack.add(next);
@@ -105,7 +126,7 @@ public final class SpareThreads {
         if (!VirtualThreads.MAY_BLOCK_ANYWHERE || waiting.isEmpty() || isVirtualThreadComing.getAndSet(true)) return;
         try {
             VirtualThreads.start(this::runOnVirtualThread);
-        } catch (OutOfMemoryError calledAgainInTheNextTurn) {
+        } catch (OutOfMemoryError calledAgainLater) {
             isVirtualThreadComing.set(false);
         }
     }
