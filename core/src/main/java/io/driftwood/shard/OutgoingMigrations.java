@@ -273,10 +273,9 @@ final class OutgoingMigrations {
      * would bring references to freed objects back to life.
      */
     void forEachPin(LongConsumer pin) {
-        for (Move move : moves.values()) {
-            if (move.pin() != Refs.NULL) pin.accept(move.pin());
+        for (Move move : moves.values()) if (move.pin() != Refs.NULL) pin.accept(move.pin());
+        for (Move move : moves.values())
             if (move.stage == Move.Stage.SAVE && move.copy != Refs.NULL) pin.accept(move.copy);
-        }
     }
 
     void write(Writer out) {
