@@ -17,7 +17,7 @@ takes Java's very path. Any other is a `Partial`, as is each collection above it
 
 | Question | Chosen | Not chosen |
 |---|---|---|
-| Which stored element a partial one is | A search, from where the last was found | A hash of what the writer knows, as for Java: each element of one list may leave out something else |
+| Which stored element a partial one is | A hash by the components that it gives, with a table for each set of those | One hash, as for Java: each element of one list may leave out something else. A search from where the last was found, which [was too slow](bugs/python-list-edit-is-cubic.md) |
 | A value with no `@type`, over another record | It is read as the place's first record, and its components move by name | Reading it as every candidate, which is exponential in a tree. Reading it in the merge, which may be on the client's loop, while finding a handle blocks |
 | A named value that is not whole, over another record | Refused if it would drop data, unless its writer has said with `@knows` that it knows all of that | Always refusing: an older dataclass could never go from one state to the next, as an older Java record can |
 

@@ -188,6 +188,18 @@ def test_a_changed_element_accounts_for_only_one_of_two_with_the_same_data(scope
     assert [leg["hours"] for leg in scope.get(vessel)["legs"]] == [3, 3, 0]
 
 
+@pytest.mark.parametrize("has_data", [False, True])
+def test_thousands_of_elements_are_changed_and_reordered_within_the_deadline(scope: Scope, has_data: bool) -> None:
+    stored = [{"to": f"P{n}", "hours": n * has_data} for n in range(10_000)]
+    vessel = scope.create({"@type": "Vessel", "legs": stored})
+    legs = scope.get(vessel, make_dataclass("Vessel", [("legs", list[Leg])])).legs
+    for leg in legs[100:]:
+        leg.to += "!"
+    scope.set(vessel, legs=legs[::-1])
+    expected = [{"from": "", "to": leg.to, "hours": n * has_data} for n, leg in enumerate(legs)]
+    assert scope.get(vessel)["legs"] == expected[::-1]
+
+
 def test_an_element_with_no_such_data_needs_none_to_account_for_it(scope: Scope) -> None:
     older = make_dataclass("Vessel", [("legs", list[Leg])])
     stored = [{"to": "Hull"}, {"to": "Riga", "hours": 1}, {"to": "Kiel", "hours": 2}]

@@ -36,6 +36,16 @@ record Choice(HeapType place, Map<String, Components> records) implements Struct
     }
 
     @Override
+    public @Nullable Object lookAt(@Nullable Object value, List<String> path) {
+        if (value == null || path.isEmpty()) return lookOrNull(value, Sight.KNOWN);
+        Components record = value instanceof Partial given ? Components.of(given.record()) : records.get(nameOf(value));
+        KnownRecord.Member member = record == null ? null : record.known().get().member(path.get(0));
+        if (member == null) return null;
+        List<?> components = value instanceof Partial given ? given.parts : componentsOf(value);
+        return member.structure().lookAt(member.plainIn(components), path.subList(1, path.size()));
+    }
+
+    @Override
     public boolean matchesValue(Object stored, Object expected, Sight sight) {
         Components record = records.get(nameOf(stored));
         if (expected instanceof Partial partial) {

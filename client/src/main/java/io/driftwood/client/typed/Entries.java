@@ -1,6 +1,7 @@
 package io.driftwood.client.typed;
 
 import io.driftwood.client.WrongTypeException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -10,9 +11,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -121,8 +125,8 @@ record Entries(Structure keys, @Nullable Structure values, boolean isList) imple
 
     @Override
     public boolean hasLeftOut(Object stored, Partial written) {
-        List<List<?>> next = entriesOf(written.parts);
-        return entriesOf(stored).stream().anyMatch(old -> next.stream().anyMatch(one -> leavesOut(old, one)));
+        Collection<List<?>> kinds = byOmissions(entriesOf(written.parts).stream());
+        return entriesOf(stored).stream().anyMatch(old -> leaveOut(old, kinds));
     }
 
     private boolean leavesOut(List<?> stored, List<?> written) {
@@ -133,43 +137,70 @@ record Entries(Structure keys, @Nullable Structure values, boolean isList) imple
         return false;
     }
 
+    /** One of each kind. Those that leave out the same, and carry the same, lose the same of any stored entry. */
+    private static Collection<List<?>> byOmissions(Stream<List<?>> written) {
+        Map<Object, List<?>> kinds = new LinkedHashMap<>();
+        written.filter(Partial::isAmong)
+                .forEach(entry -> kinds.putIfAbsent(
+                        entry.stream().map(Partial::omissionsOf).toList(), entry));
+        return kinds.values();
+    }
+
+    private boolean leaveOut(List<?> stored, Collection<List<?>> written) {
+        return written.stream().anyMatch(one -> leavesOut(stored, one));
+    }
+
     /**
      * Pairs new entries that were read with stored ones that have just what they carry, as when one is the other with a change. Each accounts
      * for one at most, and none is spent on an entry that has nothing to lose.
      */
     private Matching carriedOn(List<List<?>> old, List<List<?>> next, Matching matching) {
+        Collection<List<?>> kinds = byOmissions(next.stream());
+        List<Integer> atRisk = matching.left().stream()
+                .filter(was -> leaveOut(old.get(was), kinds))
+                .toList();
+        int last = width() - 1;
+        IntPredicate takesPart = entry -> matching.sourceOf(entry) == Matching.NEW
+                && next.get(entry).get(last) instanceof Partial read
+                && read.carriesAny();
+        BiPredicate<Integer, Integer> isIt = (was, entry) -> !leavesOut(old.get(was), next.get(entry));
         Matching carried = new Matching(old.size(), next.size());
+        Sieve sieve = new Sieve(at(last), atRisk, was -> old.get(was).get(last));
         carried.pairBySearch(
-                entry -> matching.sourceOf(entry) == Matching.NEW
-                        && next.get(entry).get(width() - 1) instanceof Partial read
-                        && read.carriesAny(),
-                (was, entry) -> !matching.isTaken(was)
-                        && !leavesOut(old.get(was), next.get(entry))
-                        && next.stream().anyMatch(other -> leavesOut(old.get(was), other)));
+                takesPart, entry -> sieve.withCarried((Partial) next.get(entry).get(last)), isIt);
+        // One that is older than a component has something else there, and yet loses nothing by it.
+        Collection<Integer> rest = new ArrayDeque<>(atRisk);
+        rest.removeIf(carried::isTaken);
+        carried.pairBySearch(takesPart, entry -> rest, isIt);
         return carried;
     }
 
     /** An entry that was given in part may be one that has gone, with a change, or another that it matches just as well. */
     private void refuseLeftOut(List<List<?>> old, List<List<?>> next, Matching matching) {
+        if (next.stream().noneMatch(Partial::isAmong)) return;
         Matching carried = carriedOn(old, next, matching);
-        int[] gone = IntStream.range(0, old.size())
-                .filter(at -> !matching.isTaken(at) && !carried.isTaken(at))
-                .toArray();
-        for (int entry = 0; entry < next.size(); entry++) {
-            List<?> given = next.get(entry);
+        Set<Object> seen = new HashSet<>();
+        List<Integer> gone = matching.left().stream()
+                .filter(at -> !carried.isTaken(at) && seen.add(lookOfEntry(old.get(at), Sight.WHOLE)))
+                .toList();
+        if (gone.isEmpty()) return;
+        Collection<List<?>> added = byOmissions(IntStream.range(0, next.size())
+                .filter(entry -> matching.sourceOf(entry) == Matching.NEW)
+                .mapToObj(next::get));
+        boolean mayLose = gone.stream().anyMatch(at -> leaveOut(old.get(at), added));
+        Sieve sieve = new Sieve(keys, gone, was -> old.get(was).get(0));
+        for (int entry = 0; entry < next.size() && !mayLose; entry++) {
             int source = matching.sourceOf(entry);
-            if (given.stream().noneMatch(Partial.class::isInstance)) continue;
-            for (int at : gone) {
-                boolean mayBeIt = source == Matching.NEW
-                        ? leavesOut(old.get(at), given)
-                        : keys.matches(old.get(at).get(0), given.get(0), Sight.KNOWN)
-                                && !keys.matches(
-                                        old.get(at).get(0), old.get(source).get(0), Sight.WHOLE);
-                if (mayBeIt)
-                    throw new WrongTypeException("an element that was changed or replaced has components which"
-                            + " this write leaves out, and so would lose. Give all of each element's components");
-            }
+            if (source == Matching.NEW || !Partial.isAmong(next.get(entry))) continue;
+            Object key = next.get(entry).get(0);
+            mayLose = sieve.like(key).stream()
+                    .map(at -> old.get(at).get(0))
+                    .anyMatch(other -> keys.matches(other, key, Sight.KNOWN)
+                            && !keys.matches(other, old.get(source).get(0), Sight.WHOLE));
         }
+        if (mayLose)
+            throw new WrongTypeException("an element that was changed or replaced has components which"
+                    + " this write leaves out, and so would lose. Give all of each element's components");
     }
 
     @Override
@@ -186,8 +217,10 @@ record Entries(Structure keys, @Nullable Structure values, boolean isList) imple
         findStale(old, next, oldKeys, matching, found);
         matching.pair(oldKeys, nextKeys, wasRead.negate());
         matching.pair(oldKeys, nextKeys, entry -> true);
+        Sieve sieve = new Sieve(keys, matching.left(), was -> old.get(was).get(0));
         matching.pairBySearch(
                 entry -> next.get(entry).get(0) instanceof Partial,
+                entry -> sieve.like(next.get(entry).get(0)),
                 (was, entry) ->
                         keys.matches(old.get(was).get(0), next.get(entry).get(0), Sight.KNOWN));
         refuseLeftOut(old, next, matching);

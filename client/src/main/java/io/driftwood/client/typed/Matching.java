@@ -3,12 +3,16 @@ package io.driftwood.client.typed;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.function.BiPredicate;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Which stored entry of a collection each written one is taken for. No stored entry is taken twice. */
@@ -44,17 +48,34 @@ final class Matching {
         return paired;
     }
 
-    /** The same for entries that have no look of their own. The test is given a stored entry, and then a written one. */
-    void pairBySearch(IntPredicate takesPart, BiPredicate<Integer, Integer> isIt) {
-        // Most are in their old order.
-        for (int entry = 0, next = 0; entry < sources.length; entry++) {
-            int written = entry;
-            if (sources[entry] == NEW && takesPart.test(entry))
-                sources[entry] = search(next, stored -> !isTaken(stored) && isIt.test(stored, written));
-            if (sources[entry] == NEW) continue;
-            taken.set(sources[entry]);
-            next = sources[entry] + 1;
+    /**
+     * The same for entries that have no look of their own.
+     *
+     * @param candidates for a written entry. Those that are taken are removed, so that no later search meets them
+     * @param isIt is given a stored entry, and then a written one
+     */
+    void pairBySearch(
+            IntPredicate takesPart, IntFunction<Collection<Integer>> candidates, BiPredicate<Integer, Integer> isIt) {
+        for (int entry = 0; entry < sources.length; entry++) {
+            if (sources[entry] != NEW || !takesPart.test(entry)) continue;
+            for (Iterator<Integer> each = candidates.apply(entry).iterator();
+                    sources[entry] == NEW && each.hasNext(); ) {
+                int stored = each.next();
+                if (!isTaken(stored) && isIt.test(stored, entry)) {
+                    sources[entry] = stored;
+                    taken.set(stored);
+                }
+                if (isTaken(stored)) each.remove();
+            }
         }
+    }
+
+    /** The stored entries that are left. */
+    List<Integer> left() {
+        return IntStream.range(0, storedCount)
+                .filter(at -> !isTaken(at))
+                .boxed()
+                .toList();
     }
 
     /** The first stored entry that passes, once around from this one, or {@link #NEW}. */

@@ -62,6 +62,27 @@ final class Partial {
         return requireNonNull(record);
     }
 
+    boolean isRecord() {
+        return record != null;
+    }
+
+    Set<String> carried() {
+        return naming.carried();
+    }
+
+    /** Something that is equal for two parts of values if they leave out the same, and carry the same along. It is null for a whole one. */
+    static @Nullable Object omissionsOf(@Nullable Object part) {
+        if (!(part instanceof Partial partial)) return part == LEFT_OUT ? part : null;
+        List<@Nullable Object> all = new ArrayList<>();
+        for (Object each : partial.parts) all.add(omissionsOf(each));
+        if (!partial.isRecord()) return all;
+        for (String name : partial.carried()) {
+            int at = requireNonNull(partial.record().member(name)).position();
+            all.set(at, Structure.lookOfAny(Collections.singletonList(partial.parts.get(at))));
+        }
+        return List.of(partial.record().name(), partial.naming, all);
+    }
+
     boolean isNamed() {
         return naming.isNamed();
     }

@@ -97,6 +97,11 @@ interface Structure {
         return plain == null || plain instanceof Partial ? plain : look(plain, sight);
     }
 
+    /** The look of a component, by the names that lead to it, or null if there is none. The value may be a {@link Partial} that gives it. */
+    default @Nullable Object lookAt(@Nullable Object value, List<String> path) {
+        return path.isEmpty() ? lookOrNull(value, Sight.KNOWN) : null;
+    }
+
     default boolean looksSame(@Nullable Object one, @Nullable Object other, Sight sight) {
         return Objects.equals(lookOrNull(one, sight), lookOrNull(other, sight));
     }
