@@ -16,8 +16,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
 /**
- * A program for the client of protocol 10, with each kind of index that it stored as a function. Until its input ends, it changes orders and
- * compares searches with scans. It repeats no call.
+ * A program for an earlier release's client, with each kind of index that 0.1.0 stored as a function. For 0.2.0 it gives the lambdas as paths.
+ * Until its input ends, it changes orders and compares searches with scans. It repeats no call.
  */
 public final class IndexedOrders {
     @HeapName("Booking")
@@ -31,11 +31,25 @@ public final class IndexedOrders {
         }
     }
 
-    static final Index<Order, String> BY_PORT = Index.of("port", String.class, order -> order.booking().port());
+    static final Index<Order, String> BY_PORT =
+            onPath("port", "booking.port").orElseGet(() -> Index.of("port", String.class, order -> order.booking().port()));
     static final Index<Order, Integer> BY_VOYAGE = Index.ofEach("voyage", Integer.class, Order::voyages);
     static final Index<Order, String> BY_CUSTOMER = Index.of("customer", String.class, Order::customer);
     static final Index<Order, Integer> BY_BAY = Index.of("bay", Integer.class, Order::bay);
-    static final Index<Order, String> BY_NOTE = Index.of("note", String.class, order -> order.note().orElse(null));
+    static final Index<Order, String> BY_NOTE =
+            onPath("note", "note").orElseGet(() -> Index.of("note", String.class, order -> order.note().orElse(null)));
+
+    /** Empty if this client has no paths. */
+    static Optional<Index<Order, String>> onPath(String name, String path) {
+        try {
+            var on = Index.class.getMethod("on", String.class, Class.class, String.class);
+            return Optional.of((Index<Order, String>) on.invoke(null, name, String.class, path));
+        } catch (NoSuchMethodException e) {
+            return Optional.empty();
+        } catch (ReflectiveOperationException e) {
+            throw new IllegalStateException(e);
+        }
+    }
 
     static void main(String[] arguments) {
         var ended = CompletableFuture.supplyAsync(IO::readln);

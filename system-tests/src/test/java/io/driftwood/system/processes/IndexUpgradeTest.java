@@ -12,6 +12,7 @@ import io.driftwood.client.View;
 import io.driftwood.client.collections.HeapEntry;
 import io.driftwood.client.collections.HeapMap;
 import io.driftwood.client.collections.Index;
+import io.driftwood.client.collections.Range;
 import io.driftwood.client.typed.DeclarationException;
 import io.driftwood.client.typed.HeapName;
 import io.driftwood.client.typed.Immutable;
@@ -38,8 +39,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
- * A lambda, an {@code ofEach} and an accessor that was stored as a lambda come through two upgrades, and are replaced while they are used. The
- * earlier nodes and client are the releases' own.
+ * A lambda, an {@code ofEach} and an accessor that was stored as a lambda go through two upgrades with no stop, and are replaced while they
+ * are used. The earlier nodes and client are the releases' own.
  */
 @Tag("releases")
 class IndexUpgradeTest extends ClusterCase {
@@ -68,29 +69,20 @@ class IndexUpgradeTest extends ClusterCase {
     }
 
     private final Path release = ReleaseJars.build(Path.of("..").toRealPath(), RELEASE, System.out::println);
+    private final Path next = ReleaseJars.build(Path.of("..").toRealPath(), NEXT_RELEASE, System.out::println);
     private final AtomicInteger steps = new AtomicInteger();
     private final AtomicBoolean isOver = new AtomicBoolean();
 
     IndexUpgradeTest() throws IOException {}
 
     @Test
-    void legacyIndexesThatNoProgramHasReplacedAreReplacedAndThenUsedThroughAnUpgrade() throws IOException {
+    void oldAndNewProgramsWriteAndSearchThroughoutAndNoCallFails() throws IOException {
         Deployment nodes = closing(new Deployment(directory(), lowestPort()));
         var commands = new Commands(directory(), Map.of("DRIFTWOOD_SEEDS", nodes.seeds()));
         nodes.start(List.of(release.resolve("driftwood").toString(), "node"), NAME, 1, 2, 3);
         succeed(release, "init", "--cluster", NAME, "--seeds", nodes.seeds());
-        end(startEarlierProgram(nodes, "orders"));
-        succeed(
-                release,
-                "backup",
-                "--seeds",
-                nodes.seeds(),
-                "--to",
-                directory().resolve("backup").toString());
-        searchTheBackupByADerivedIndex();
-        Path next = ReleaseJars.build(Path.of("..").toRealPath(), NEXT_RELEASE, System.out::println);
-        restartAll(nodes, List.of(next.resolve("driftwood").toString(), "node"));
-        succeed(next, "finish-upgrade", "--seeds", nodes.seeds());
+        Process earlier = upgradeToTheNextRelease(nodes);
+        nodes.awaitWell(3);
         commands.succeeds("get orders", "Legacy indexes: port, voyage, customer, note.");
 
         Schema schema = Schema.declare(closing(Driftwood.connect(nodes.options().deadline(PATIENCE))), Order.class);
@@ -112,6 +104,7 @@ class IndexUpgradeTest extends ClusterCase {
                 indexesOf(schema, unaware));
         assertFalse(commands.succeeds("get orders").contains("Legacy"));
         HeapMap.open(schema, "orders", Integer.class, Order.class).put(schema.scope(), -1, order(1, 1));
+        checkBeforeTheUpgradeIsFinished(schema, nodes);
         for (int node = 1; node <= 3; node++) {
             nodes.stop(node);
             nodes.start(LocalNode.command(), NAME, node);
@@ -119,13 +112,57 @@ class IndexUpgradeTest extends ClusterCase {
             nodes.awaitWell(3);
             awaitProgress(load);
         }
+        end(earlier);
         commands.succeeds("finish-upgrade");
-        Index<Order, Integer> another = Index.of("port", Integer.class, Order::bay);
-        assertThrows(
-                DeclarationException.class, () -> HeapMap.open(schema, "orders", Integer.class, Order.class, another));
+        await("the program to hear of it", () -> schema.heap().protocol() > 11);
+        awaitProgress(load);
+        checkAnotherIndexOfTheSameNameIsRefused(schema);
         awaitProgress(load);
         isOver.set(true);
         load.join();
+    }
+
+    /** This build can't speak to the first release. It gives a program of the next, which is still using the legacy indexes. */
+    private Process upgradeToTheNextRelease(Deployment nodes) throws IOException {
+        end(startEarlierProgram(release, nodes, "mistaken"));
+        Process first = startEarlierProgram(release, nodes, "orders");
+        String backup = directory().resolve("backup").toString();
+        succeed(release, "backup", "--seeds", nodes.seeds(), "--to", backup);
+        searchTheBackupByADerivedIndex();
+        Process second = startEarlierProgram(next, nodes, "orders");
+        restartAll(nodes, List.of(next.resolve("driftwood").toString(), "node"));
+        end(first);
+        succeed(next, "finish-upgrade", "--seeds", nodes.seeds());
+        return second;
+    }
+
+    private void checkBeforeTheUpgradeIsFinished(Schema schema, Deployment nodes) throws IOException {
+        // The earlier program restarts on what the later one has written, and takes up a map that the later one has
+        // made.
+        end(startEarlierProgram(next, nodes, "orders"));
+        open(schema, "made later").put(schema.scope(), -1, order(1, 1));
+        end(startEarlierProgram(next, nodes, "made later"));
+        checkAnotherIndexOfTheSameNameIsRefused(schema);
+
+        // A path that is not the lambda gives no wrong entry, and leaves none behind.
+        Index<Order, String> wrong = Index.of("port", String.class, Order::customer);
+        var mistaken =
+                HeapMap.open(schema, "mistaken", Integer.class, Order.class, wrong, BY_VOYAGE, BY_CUSTOMER, BY_NOTE);
+        TypedScope scope = schema.scope();
+        assertEquals(0, mistaken.find(scope, wrong, "P1").count());
+        assertEquals(
+                mistaken.size(scope), mistaken.find(scope, wrong, Range.all()).count());
+        compare(scope, mistaken, wrong, "c1", it -> it.customer.equals("c1"));
+        mistaken.keys(scope).toList().forEach(key -> mistaken.remove(scope, key));
+        assertEquals(0, mistaken.find(scope, wrong, Range.all()).count());
+    }
+
+    private static void checkAnotherIndexOfTheSameNameIsRefused(Schema schema) {
+        for (Index<Order, ?> refused : List.<Index<Order, ?>>of(
+                Index.of("port", Integer.class, Order::bay), Index.of("port", String.class, Order::customer)))
+            assertThrows(
+                    DeclarationException.class,
+                    () -> HeapMap.open(schema, "orders", Integer.class, Order.class, refused));
     }
 
     private void searchTheBackupByADerivedIndex() {
@@ -205,8 +242,8 @@ class IndexUpgradeTest extends ClusterCase {
         load.getNow(null);
     }
 
-    private Process startEarlierProgram(Deployment nodes, String map) throws IOException {
-        try (Stream<Path> builds = Files.list(release.resolve(".driftwood/builds"))) {
+    private Process startEarlierProgram(Path ofRelease, Deployment nodes, String map) throws IOException {
+        try (Stream<Path> builds = Files.list(ofRelease.resolve(".driftwood/builds"))) {
             Path jars = builds.filter(Files::isDirectory).findFirst().orElseThrow();
             Path java = Path.of(requireNonNull(System.getProperty("java.home")), "bin", "java");
             String source = "src/test/resources/IndexedOrders.java";
