@@ -97,7 +97,7 @@ An independent check saw both steps on real nodes, though never the failure itse
 ## Seen while the bugs of `c0f53b60` were fixed
 
 - **Seed 285** ("boundaries keep breaking in a clean outage") failed at `10ada2f0`.
-  - **Open:** [new-shard-ages-garbage](bugs/new-shard-ages-garbage.md).
+  - **Fixed:** [new-shard-ages-garbage](bugs/new-shard-ages-garbage.md).
 - **Seed 266** ("the audit makes no progress", after a salvage) failed near `284f0825`.
   - **Not traced.** It passes at that commit and at six around it, so it probably failed on a state that was never committed. None of the new seeds below failed in that way.
 - **`LossReportTest` failed once, under a load of five times the cores.** Its six nodes had not settled into two trios, which it assumed. The test was wrong, and is mended. The planner waits only half a second for more nodes, and a plan that is made for four or five never becomes two trios. Run alone, it gave none in six of the eight orders of arrival.

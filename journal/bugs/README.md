@@ -479,7 +479,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [narrowing-later-version-admitted](narrowing-later-version-admitted.md) | a later version that narrowed a number was taken for an older one | fixed |
 | [nested-key-stops-older-writer](nested-key-stops-older-writer.md) | an index on a nested record that had gained a component failed an older program's puts | fixed |
 | [new-handles-cannot-be-hashed](new-handles-cannot-be-hashed.md) | a transaction could not put its new objects in a set | fixed |
-| [new-shard-ages-garbage](new-shard-ages-garbage.md) | a shard that opens during an outage makes all objects old again | **open** |
+| [new-shard-ages-garbage](new-shard-ages-garbage.md) | a shard that opens during an outage makes all objects old again | fixed |
 | [newer-constant-stops-removal](newer-constant-stops-removal.md) | an older program could not remove an indexed entry that it could not read | fixed |
 | [no-pledge-with-long-election](no-pledge-with-long-election.md) | a stop ended before its pledges were due | fixed |
 | [no-rejoin-after-oom-at-linking](no-rejoin-after-oom-at-linking.md) | a client never joined again once a lambda had failed to link | fixed |

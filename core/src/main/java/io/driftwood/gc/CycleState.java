@@ -201,6 +201,14 @@ public final class CycleState {
         expired = expired.and(more);
     }
 
+    /**
+     * Q9. A shard serves only once it has a fence, so one that has none has had no contact. After that the command is a late copy,
+     * and must not bring back a boundary that has been forgotten.
+     */
+    public void openUnder(OutageBoundary given) {
+        if (cycle == 0 && expired.highest() == 0) boundary = given;
+    }
+
     public void forgetBoundary() {
         boundary = OutageBoundary.NONE;
     }

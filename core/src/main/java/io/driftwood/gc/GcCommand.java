@@ -13,6 +13,11 @@ public sealed interface GcCommand {
     /** Says who has expired, outside a cycle: to a new shard before any program hears of it (G7), or later (T5, M2). */
     record Open(ExpiredPrograms fence) implements GcCommand {}
 
+    /** Q9: the same, to a shard that is to open under an outage boundary. */
+    record OpenInOutage(ExpiredPrograms fence, OutageBoundary boundary) implements GcCommand {
+        public static final int SINCE_PROTOCOL = 12;
+    }
+
     /** G1. The shards are those that take part; marks for any other are dropped (Q2). */
     record BarrierOn(long cycle, OutageBoundary boundary, int[] shards) implements GcCommand {}
 
@@ -35,6 +40,10 @@ public sealed interface GcCommand {
                 start.boundary().write(out.u8(2).i64(start.cycle()).ints(start.shards()));
             case Trace trace -> trace.fence().write(out.u8(3).i64(trace.cycle()));
             case Sweep sweep -> out.u8(4).i64(sweep.cycle());
+            case OpenInOutage open -> {
+                open.fence().write(out.u8(5));
+                open.boundary().write(out);
+            }
         }
     }
 
@@ -49,6 +58,7 @@ public sealed interface GcCommand {
             }
             case 3 -> new Trace(in.i64(), ExpiredPrograms.read(in));
             case 4 -> new Sweep(in.i64());
+            case 5 -> new OpenInOutage(ExpiredPrograms.read(in), OutageBoundary.read(in));
             default -> throw new MalformedException("unknown command");
         };
     }

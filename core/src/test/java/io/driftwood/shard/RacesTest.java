@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.driftwood.gc.ExpiredPrograms;
 import io.driftwood.gc.GcCommand;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.ObjectLayout;
@@ -158,6 +159,15 @@ class RacesTest {
         sweep(2);
         assertTrue(rig.leader.contains(linked));
         assertFalse(rig.leader.contains(unlinked));
+    }
+
+    @Test
+    void q9ALateCopyOfTheOpeningDoesNotBringBackABrokenBoundary() {
+        OutageBoundary boundary = new OutageBoundary(1, new int[0], new int[] {1});
+        var open = new GcCommand.OpenInOutage(new ExpiredPrograms(1, new int[] {1}), boundary);
+        assertEquals(1, rig.command(open).boundary());
+        rig.allocate();
+        assertEquals(0, rig.command(open).boundary());
     }
 
     @Test

@@ -136,7 +136,6 @@ class GarbageInAnOutageTest extends ThreeNodeCase {
     }
 
     @Test
-    @KnownBug("new-shard-ages-garbage")
     void andThoughANodeJoins() {
         beginOutage();
         IntStream.range(0, LIVE).forEach(this::replace);

@@ -198,10 +198,19 @@ public final class GcCoordinator {
         isPreparing = true;
         directory.confirm(() -> {
             int[] opening = directory.openingShards();
-            PollRound round = tracker.ask(new GcCommand.Open(directory.programs()), opening, _ -> {});
+            PollRound round = tracker.ask(openCommand(), opening, _ -> {});
             round.repeatIfOlder(0, loop.nanoTime());
             loop.schedule(openingPatienceNs(), () -> commitOpening(opening, round));
         });
+    }
+
+    /** Q9. A fence of no programs would not show the shard that it has been opened, but then there is nothing to collect. */
+    private GcCommand openCommand() {
+        ExpiredPrograms fence = directory.programs();
+        boolean givesBoundary = !boundary.isNone()
+                && fence.highest() > 0
+                && directory.protocol() >= GcCommand.OpenInOutage.SINCE_PROTOCOL;
+        return givesBoundary ? new GcCommand.OpenInOutage(fence, boundary) : new GcCommand.Open(fence);
     }
 
     /** It grows while shards don't answer in time, or on a slow network none would ever open. Cycles get as long in between. */

@@ -221,7 +221,7 @@ class GcCoordinatorTest implements DirectoryView {
             case GcCommand.BarrierOn _ -> Phase.BARRIER_ON;
             case GcCommand.Trace _ -> cycle == cycleToGiveUp ? Phase.GAVE_UP : Phase.TRACING;
             case GcCommand.Sweep _ -> Phase.SWEPT;
-            case GcCommand.Poll _, GcCommand.Open _ -> phase;
+            case GcCommand.Poll _, GcCommand.Open _, GcCommand.OpenInOutage _ -> phase;
         };
         long boundary = boundaries.isEmpty() ? 0 : boundaries.getLast();
         var status = new ShardGcStatus(1, 1, cycle, phase, 0, true, boundary, 0, 0, 0, 1 << 30, 0);
