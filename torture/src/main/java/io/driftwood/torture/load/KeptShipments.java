@@ -18,13 +18,19 @@ import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 
 /**
- * Replans that keep the old plan's shipment, on a shard with millions of references. A local trace there lasts for whole
- * cycles, so a sweep frees old plans under it (L6). The orders are on another shard, so only a cycle can free a plan.
+ * Replans that keep the old plan's shipment, on a shard with millions of references, so that a sweep frees old plans under a local
+ * trace (L6). The orders are on another shard, so only a cycle can free a plan.
+ *
+ * <p>A local trace that begins during a cycle can free nothing old, and one that begins before it has a head start on the mark. So
+ * most of the references are dropped now and then. The local trace still has to follow them, and the mark does not. The old objects
+ * are many only so that the replans' garbage begins few cycles.
  */
 public final class KeptShipments implements AutoCloseable {
     private static final int OLD_OBJECTS = 160_000;
-    private static final int OLD_FIELDS = 80;
+    private static final int OLD_FIELDS = 2;
     private static final int OLD_IN_BATCH = 500;
+    private static final int WIDE_OBJECTS = 160;
+    private static final int WIDE_FIELDS = 80_000;
     private static final int ORDERS = 2_000;
     private static final int AT_ONCE = 20;
 
@@ -68,10 +74,28 @@ public final class KeptShipments implements AutoCloseable {
             forEachOrder("read", (some, order) -> inspect(some, orders, order));
         });
         session.flatOut(_ -> {
-            session.heap.operator().collect();
-            // A local trace can free old objects only if it begins and ends between cycles.
-            Clock.sleepMs(RecordingSession.random().nextInt(300, 1_200));
+            try (Scope held = session.heap.scope()) {
+                exportWideObjects(held);
+                collectBetweenLocalTraces();
+            }
+            collectBetweenLocalTraces();
         });
+    }
+
+    private void exportWideObjects(Scope held) {
+        Ref[] fields = new Ref[WIDE_FIELDS];
+        Arrays.fill(fields, session.allocate(held, large, Draft.of()));
+        for (int i = 0; i < WIDE_OBJECTS && session.isRunning(); i++)
+            session.allocate(
+                    held,
+                    elsewhere,
+                    Draft.of().refs(session.allocate(held, large, Draft.of().refs(fields))));
+    }
+
+    /** Those begin about a second apart. */
+    private void collectBetweenLocalTraces() {
+        Clock.sleepMs(RecordingSession.random().nextInt(500, 1_800));
+        session.heap.operator().collect();
     }
 
     private Ref newOrders(Scope keeper) {
