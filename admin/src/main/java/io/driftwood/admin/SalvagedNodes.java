@@ -77,13 +77,6 @@ public final class SalvagedNodes implements Salvage.Nodes {
     }
 
     @Override
-    public boolean speaks(String address, int protocol) {
-        return operator.nodeStatus(address).nodes().stream()
-                .anyMatch(node -> node.address().equals(address)
-                        && node.build().protocols().contains(protocol));
-    }
-
-    @Override
     public boolean pause() {
         LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(POLL_MS));
         return System.nanoTime() - deadlineNs < 0;

@@ -138,8 +138,6 @@ public final class Top {
             warn.accept(without + (isOld ? "the coordinator runs an earlier release." : e.getMessage() + "."));
             return List.of();
         }
-        if (before.protocol() < Culprit.SINCE_PROTOCOL)
-            warn.accept("Programs of an earlier release do not count their attempts, and may be missing.");
         List<TopReport.Attempts> programs = new ArrayList<>();
         for (RecentAttempts recent : all) {
             String name = programNames.get(recent.program());

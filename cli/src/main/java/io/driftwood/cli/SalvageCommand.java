@@ -9,7 +9,6 @@ import io.driftwood.client.Operator;
 import io.driftwood.node.NodeSettings;
 import io.driftwood.salvage.Assessment;
 import io.driftwood.salvage.OperatorsWord;
-import io.driftwood.salvage.OperatorsWord.OldProtocol;
 import io.driftwood.salvage.Salvage;
 import io.driftwood.salvage.SalvageException;
 import io.driftwood.transport.SeedList;
@@ -56,16 +55,6 @@ final class SalvageCommand implements Callable<Integer> {
     private Set<String> stopped = new HashSet<>();
 
     @Option(
-            names = "--finish-upgrade",
-            description = "If an upgrade is not finished: finishes it, so that what a loss orphans can be held.")
-    private boolean finishesUpgrade;
-
-    @Option(
-            names = "--no-hold",
-            description = "If an upgrade is not finished: leaves it so, and FREES what a loss orphans.")
-    private boolean isWithoutHold;
-
-    @Option(
             names = "--add",
             paramLabel = "HOST:PORT",
             split = ",",
@@ -102,7 +91,8 @@ final class SalvageCommand implements Callable<Integer> {
                 Stream.concat(given.addresses().stream(), added.stream()).toList();
         try (Operator operator = Operator.connect(cluster.options().deadline(ANSWER))) {
             var nodes = new SalvagedNodes(operator, given, patience);
-            var salvage = new Salvage(nodes, seeds, word(), new SecureRandom(), System.out::println);
+            var salvage = new Salvage(
+                    nodes, seeds, new OperatorsWord(without, stopped), new SecureRandom(), System.out::println);
             if (name == null)
                 System.out.println("No salvage is under way. Nodes that were thawed: " + salvage.cancel() + ".");
             else if (force) run(salvage, name, nodes);
@@ -111,13 +101,6 @@ final class SalvageCommand implements Callable<Integer> {
             throw new CommandException(String.valueOf(e.getMessage()));
         }
         return 0;
-    }
-
-    private OperatorsWord word() {
-        if (finishesUpgrade && isWithoutHold)
-            throw new CommandException("give --finish-upgrade or --no-hold, not both");
-        OldProtocol choice = finishesUpgrade ? OldProtocol.FINISH_UPGRADE : OldProtocol.REFUSE;
-        return new OperatorsWord(without, stopped, isWithoutHold ? OldProtocol.NO_HOLD : choice);
     }
 
     private static void preview(Salvage salvage, String newName) {

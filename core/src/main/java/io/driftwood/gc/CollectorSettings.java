@@ -12,7 +12,7 @@ import org.slf4j.event.Level;
  * @param garbagePercent how much garbage, as a share of the live objects, the pace of cycles aims to stay under
  * @param minGarbage allocations that are always allowed between cycles, and between local collections
  * @param maxRemoteSatb the bound on a shard's remote SATB queue (G7); a sixteenth of it is sent early (G9). A leader puts
- *     its own in the log. Under protocol 9 each member goes by its own, so the default must stay while a release speaks that
+ *     its own in the log
  * @param filterSize pairs of entries in a leader's filter of marks; a power of two
  * @param directShards the most shards that the coordinator asks itself, without a tree, and that programs report to one by one (G17)
  * @param deepHops a mark that has gone from shard to shard so many times in a row looks for shortcuts (G12); at most 255

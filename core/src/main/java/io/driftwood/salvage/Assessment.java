@@ -12,12 +12,10 @@ import io.driftwood.raft.log.LogPosition;
 import io.driftwood.raft.message.RecoveryReport;
 import io.driftwood.raft.recovery.Outlook;
 import io.driftwood.raft.recovery.RecoveryDecision;
-import io.driftwood.salvage.OperatorsWord.OldProtocol;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.NodeEntry;
 import io.driftwood.wire.ClusterMap.ShardEntry;
 import io.driftwood.wire.Refs;
-import io.driftwood.wire.Salvages;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -42,11 +40,10 @@ public record Assessment(
         List<NodeEntry> absent,
         List<ShardCopy> copies,
         SortedMap<Integer, String> losses,
-        List<NodeEntry> mayRun,
-        OldProtocol oldProtocol) {
+        List<NodeEntry> mayRun) {
 
     /** @throws SalvageException if a shard has two pasts among them, since only an operator can say which is wanted */
-    static Assessment of(ClusterMap latest, List<Standing> parties, List<NodeEntry> mayRun, OldProtocol oldProtocol) {
+    static Assessment of(ClusterMap latest, List<Standing> parties, List<NodeEntry> mayRun) {
         ClusterMap map = listing(latest, parties);
         SortedMap<Integer, SortedMap<Integer, RecoveryReport>> reports = new TreeMap<>();
         reports.put(Refs.DIRECTORY, new TreeMap<>());
@@ -74,7 +71,7 @@ public record Assessment(
                 .filter(node ->
                         parties.stream().noneMatch(party -> party.address().equals(node.address())))
                 .toList();
-        return new Assessment(map, absent, copies, losses, mayRun, oldProtocol);
+        return new Assessment(map, absent, copies, losses, mayRun);
     }
 
     private static ClusterMap listing(ClusterMap map, List<Standing> parties) {
@@ -141,22 +138,12 @@ public record Assessment(
         if (former.nodes().size() - ids.size() < 2)
             throw new SalvageException(
                     "a write needs two disks, and only one node is left. Start another, and name it with --add");
-        ClusterMap map = finishesUpgrade() ? former.withProtocol(Salvages.SINCE_PROTOCOL) : former;
         try {
-            return FoundingPlan.draw(name, map, ids, copies, losses.keySet(), FoundingPlan.OtherCopies.KEEP, random)
+            return FoundingPlan.draw(name, former, ids, copies, losses.keySet(), FoundingPlan.OtherCopies.KEEP, random)
                     .forgetting();
         } catch (IllegalArgumentException impossible) {
             throw new SalvageException(String.valueOf(impossible.getMessage()));
         }
-    }
-
-    /** H10: only a loss makes orphans. */
-    private boolean isTooOldToHold() {
-        return !losses.isEmpty() && former.protocol() < Salvages.SINCE_PROTOCOL;
-    }
-
-    boolean finishesUpgrade() {
-        return isTooOldToHold() && oldProtocol == OldProtocol.FINISH_UPGRADE;
     }
 
     /** What the operator has yet to say before it can be done, besides accepting the losses. */
@@ -170,11 +157,6 @@ public record Assessment(
                     + " Make sure that each has stopped, or stop every program that can reach it. Then add --stopped "
                     + ids.stream().map(String::valueOf).collect(Collectors.joining(",")));
         }
-        if (isTooOldToHold() && oldProtocol == OldProtocol.REFUSE)
-            questions.add(
-                    "Protocol version " + former.protocol() + " is in force, which can't hold what a loss orphans."
-                            + " To hold it, add --finish-upgrade: only programs and nodes of this release can then join."
-                            + " To stay with that version, add --no-hold: orphans are then FREED WITHIN SECONDS.");
         return questions;
     }
 
@@ -198,15 +180,9 @@ public record Assessment(
                     + (hasCopy(former.rootShard())
                             ? "Those that were set in its lost writes are lost."
                             : "All of them are lost, so THE WHOLE HEAP IS ORPHANED, but for what tickets hold."));
-        if (finishesUpgrade())
-            lines.add("The upgrade to protocol version " + Salvages.SINCE_PROTOCOL + " is finished, for good.");
-        if (finishesUpgrade() || (!losses.isEmpty() && !isTooOldToHold()))
+        if (!losses.isEmpty())
             lines.add(
                     "Every object that is left is held, even if only lost data led to it, until `driftwood release-held`.");
-        else if (!losses.isEmpty() && oldProtocol == OldProtocol.NO_HOLD)
-            lines.add(
-                    "Whatever only lost roots, objects or writes led to is then FREED, ON EVERY SHARD, within seconds. If a node that is left out"
-                            + " may yet come back, stop the rest and copy their data directories first.");
         lines.add((losses.isEmpty() ? "Nothing" : "Nothing else")
                 + " that was confirmed is lost, provided that no node was started on an old copy of its disk.");
         if (!losses.isEmpty() && former.ancestry().isFounding()) lines.add(StatusFormat.FOUND_AGAIN);

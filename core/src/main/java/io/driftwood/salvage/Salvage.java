@@ -3,10 +3,8 @@ package io.driftwood.salvage;
 import static java.util.Objects.requireNonNull;
 
 import io.driftwood.founding.FoundingPlan;
-import io.driftwood.salvage.OperatorsWord.OldProtocol;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.NodeEntry;
-import io.driftwood.wire.Salvages;
 import io.driftwood.wire.VersionRange;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -37,11 +35,6 @@ public final class Salvage {
         /** Whether it is certain that no process is at this address. Across a network it never is. */
         default boolean hasStopped(String address) {
             return false;
-        }
-
-        /** Whether the node at this address, which has answered, speaks that version of the protocol. */
-        default boolean speaks(String address, int protocol) {
-            return VersionRange.SPOKEN.contains(protocol);
         }
     }
 
@@ -215,6 +208,10 @@ public final class Salvage {
     /** No node is ever left out for being silent. It may be only cut off, and be confirming writes that would then be lost. */
     private Assessment assess(Respondents survey, String name) {
         ClusterMap map = survey.latestMap();
+        // H10. Nodes of the release before may answer for a version that can't hold what a loss orphans.
+        if (map.protocol() < VersionRange.SPOKEN.oldest())
+            throw new SalvageException("this cluster uses protocol version " + map.protocol()
+                    + ". Salvage it with the command of the release that its nodes run");
         // Those that the earlier plan left out are named again, and are no longer listed.
         boolean isRepeat = survey.subject().name().equals(name);
         for (String each : new TreeSet<>(word.without())) {
@@ -228,7 +225,7 @@ public final class Salvage {
                 .filter(node -> word.leavesOut(node) && !survey.answers().containsKey(node.address()))
                 .filter(node -> !word.hasStopped(node) && !nodes.hasStopped(node.address()))
                 .toList();
-        Assessment assessment = Assessment.of(map, parties, mayRun, word.oldProtocol());
+        Assessment assessment = Assessment.of(map, parties, mayRun);
         List<NodeEntry> silent =
                 assessment.absent().stream().filter(node -> !isLeftOut(node)).toList();
         if (!silent.isEmpty())
@@ -240,23 +237,8 @@ public final class Salvage {
                     + assessment.absent().stream()
                             .map(node -> String.valueOf(node.id()))
                             .collect(Collectors.joining(",")));
-        if (word.oldProtocol() == OldProtocol.NO_HOLD && map.protocol() >= Salvages.SINCE_PROTOCOL)
-            throw new SalvageException(
-                    "--no-hold is only for a cluster whose upgrade is not finished. To end a hold, run"
-                            + " `driftwood release-held` afterwards");
-        if (assessment.finishesUpgrade()) refuseEarlierReleases(parties);
         var _ = assessment.plan(name, random); // So that what can't be done is refused before any node is frozen.
         return assessment;
-    }
-
-    private void refuseEarlierReleases(List<Standing> parties) {
-        List<String> earlier = addresses(parties).stream()
-                .filter(address -> !nodes.speaks(address, Salvages.SINCE_PROTOCOL))
-                .toList();
-        if (!earlier.isEmpty())
-            throw new SalvageException(
-                    "the nodes at " + earlier + " run an earlier release, so the upgrade can't be finished."
-                            + " Restart them on this one, or give --no-hold");
     }
 
     private boolean isLeftOut(@Nullable NodeEntry node) {

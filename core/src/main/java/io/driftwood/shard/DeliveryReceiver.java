@@ -7,7 +7,6 @@ import io.driftwood.platform.MemoryBudget.Priority;
 import io.driftwood.shard.access.Mutator;
 import io.driftwood.shard.commit.TransactionParticipant;
 import io.driftwood.wire.Reader;
-import io.driftwood.wire.Routes;
 import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.DeliverAckMessage;
 import io.driftwood.wire.message.DeliverMessage;
@@ -36,7 +35,6 @@ final class DeliveryReceiver {
     private final int shard;
     private final Mutator mutator;
     private final TransactionParticipant participant;
-    private final Routes routes;
     private final ProposalBatcher log;
     private final Loop loop;
     private final Alarm alarm;
@@ -58,7 +56,6 @@ final class DeliveryReceiver {
         this.shard = state.heap.shard();
         this.mutator = state.mutator;
         this.participant = state.participant;
-        this.routes = context.routes();
         this.log = log;
         this.loop = context.loop();
         this.alarm = new Alarm(loop);
@@ -114,7 +111,6 @@ final class DeliveryReceiver {
 
     /** X15. Another frame's false post may be counted against this one, which costs its home only some copies. */
     private MessageBody inItsForm(DeliverAckMessage ack, long falseBefore) {
-        boolean isFilled = participant.falsePosts() == falseBefore;
-        return isFilled && routes.map().protocol() >= FilledMessage.SINCE_PROTOCOL ? new FilledMessage(ack) : ack;
+        return participant.falsePosts() == falseBefore ? new FilledMessage(ack) : ack;
     }
 }

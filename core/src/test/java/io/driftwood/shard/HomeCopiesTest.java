@@ -100,12 +100,6 @@ class HomeCopiesTest {
     }
 
     @Test
-    void aDestinationVouchesForNothingUntilTheUpgradeIsFinished() {
-        rig.switchTo(10);
-        assertEquals(MessageType.DELIVER_ACK, deliver(rig.leaseUnsized(1)[0], 7));
-    }
-
-    @Test
     void aMutableObjectHasNoCopy() {
         post(1, ObjectLayout.header(0, 0, 1, 0));
         assertFalse(isShown(blank(0)));

@@ -15,7 +15,6 @@ import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
 import io.driftwood.platform.Link;
 import io.driftwood.salvage.OperatorsWord;
-import io.driftwood.salvage.OperatorsWord.OldProtocol;
 import io.driftwood.salvage.Salvage;
 import io.driftwood.simulator.check.ShadowShards;
 import io.driftwood.simulator.cluster.Cluster;
@@ -103,7 +102,7 @@ final class SalvageScene implements AutoCloseable {
     }
 
     Salvage command(Salvage.Nodes nodes, List<Machine> without) {
-        return command(nodes, OperatorsWord.gone(Set.copyOf(addresses(without)), OldProtocol.REFUSE));
+        return command(nodes, OperatorsWord.gone(Set.copyOf(addresses(without))));
     }
 
     Salvage command(Salvage.Nodes nodes, OperatorsWord word) {

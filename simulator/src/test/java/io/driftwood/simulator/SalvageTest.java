@@ -13,7 +13,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.raft.MemberStatus;
 import io.driftwood.salvage.OperatorsWord;
-import io.driftwood.salvage.OperatorsWord.OldProtocol;
 import io.driftwood.salvage.Salvage;
 import io.driftwood.salvage.SalvageException;
 import io.driftwood.salvage.SalvageOrder;
@@ -239,7 +238,7 @@ class SalvageTest {
     void silenceIsNotTakenToMeanThatANodeHasStopped() {
         try (var scene = new SalvageScene()) {
             List<String> absent = SalvageScene.addresses(scene.absent);
-            var word = new OperatorsWord(Set.copyOf(absent), Set.of(absent.getFirst()), OldProtocol.REFUSE);
+            var word = new OperatorsWord(Set.copyOf(absent), Set.of(absent.getFirst()));
             Salvage command = scene.command(scene.nodes(Integer.MAX_VALUE), word);
             assertRefused("add --stopped", () -> command.run(NAME, scene.losses()));
             scene.await(scene.writeOnTheFarSide(77));

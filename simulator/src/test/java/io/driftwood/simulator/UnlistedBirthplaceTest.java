@@ -15,7 +15,6 @@ import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
 import io.driftwood.platform.Link;
 import io.driftwood.salvage.OperatorsWord;
-import io.driftwood.salvage.OperatorsWord.OldProtocol;
 import io.driftwood.salvage.Salvage;
 import io.driftwood.simulator.check.ShadowShards;
 import io.driftwood.simulator.cluster.Cluster;
@@ -106,7 +105,7 @@ class UnlistedBirthplaceTest {
         var salvage = new Salvage(
                 new SimulatedNodes(world, operator, Integer.MAX_VALUE),
                 SalvageScene.addresses(left),
-                OperatorsWord.gone(without, OldProtocol.REFUSE),
+                OperatorsWord.gone(without),
                 random,
                 _ -> {});
         salvage.run("second", requireNonNull(salvage.preview("second")).losses().keySet());

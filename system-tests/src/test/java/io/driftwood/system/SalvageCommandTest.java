@@ -15,7 +15,6 @@ import io.driftwood.client.Operator;
 import io.driftwood.client.Place;
 import io.driftwood.client.Scope;
 import io.driftwood.salvage.OperatorsWord;
-import io.driftwood.salvage.OperatorsWord.OldProtocol;
 import io.driftwood.salvage.Salvage;
 import io.driftwood.salvage.SalvageOrder;
 import io.driftwood.salvage.Standing;
@@ -153,7 +152,7 @@ class SalvageCommandTest {
             var salvage = new Salvage(
                     interrupted,
                     List.of(cluster.address(3), cluster.address(4)),
-                    OperatorsWord.gone(Set.of("1", "2"), OldProtocol.REFUSE),
+                    OperatorsWord.gone(Set.of("1", "2")),
                     new SecureRandom(),
                     _ -> {});
             assertThrows(CancellationException.class, () -> salvage.run("second", Set.of(0, 1, 2, 3)));

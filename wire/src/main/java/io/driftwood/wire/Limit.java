@@ -5,9 +5,6 @@ import java.util.Locale;
 /**
  * Each fixed limit that a program or an operator can run into. Errors are worded here, so that every one names its
  * limit and the value, in the words of docs/reference/limits.md. A test holds that table to this list.
- *
- * <p>U3. Under protocol 9 the length of an error is part of a shard's state. So while a release speaks that version, the words of those
- * that a shard gives must stay as they are.
  */
 public enum Limit {
     OBJECT_BYTES(ObjectLayout.MAX_BYTES, "bytes in an object"),

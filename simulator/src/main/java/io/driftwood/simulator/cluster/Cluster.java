@@ -15,7 +15,6 @@ import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterStatus;
 import io.driftwood.wire.CycleStatus;
 import io.driftwood.wire.Refs;
-import io.driftwood.wire.Salvages;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -181,8 +180,7 @@ public final class Cluster implements AutoCloseable {
         former.add(map.cluster());
         map = started;
         shadows.salvagedAs(started.cluster());
-        if (started.ancestry().hasLoss() && started.protocol() >= Salvages.SINCE_PROTOCOL)
-            shadows.holdBefore(started.ancestry().era());
+        if (started.ancestry().hasLoss()) shadows.holdBefore(started.ancestry().era());
         expired = ExpiredPrograms.NONE;
         formerFullCycles += fullCycles;
         fullCycles = 0;

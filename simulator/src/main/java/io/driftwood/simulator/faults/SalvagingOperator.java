@@ -4,7 +4,6 @@ import static io.driftwood.simulator.world.World.MS;
 import static io.driftwood.simulator.world.World.SECOND;
 
 import io.driftwood.salvage.OperatorsWord;
-import io.driftwood.salvage.OperatorsWord.OldProtocol;
 import io.driftwood.salvage.Salvage;
 import io.driftwood.salvage.SalvageException;
 import io.driftwood.simulator.cluster.Cluster;
@@ -15,7 +14,6 @@ import io.driftwood.simulator.workload.Workload;
 import io.driftwood.simulator.world.SeededRandom;
 import io.driftwood.simulator.world.World;
 import io.driftwood.wire.ClusterMap.NodeEntry;
-import io.driftwood.wire.Salvages;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -83,9 +81,7 @@ final class SalvagingOperator {
                 .map(NodeEntry::address)
                 .filter(address -> !addresses.contains(address))
                 .collect(Collectors.toSet());
-        // After an upgrade that was taken back, the nodes may not speak the version that can hold.
-        boolean canHold = cluster.map().protocol() >= Salvages.SINCE_PROTOCOL;
-        var word = OperatorsWord.gone(without, canHold ? OldProtocol.REFUSE : OldProtocol.NO_HOLD);
+        var word = OperatorsWord.gone(without);
         return new Salvage(new SimulatedNodes(world, operator, orders), addresses, word, random, world::log);
     }
 

@@ -28,7 +28,6 @@ import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ObjectIds;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Refs;
-import io.driftwood.wire.Salvages;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -208,9 +207,7 @@ final class FoundingAudit {
     /** H11: a restored cluster takes no id of the former's, and a salvaged one takes them all. */
     void checkIds(ClusterMap former, boolean isRestored) {
         ClusterMap map = cluster.map();
-        // Version 10 can't record a salvage's ids, nor a restore that came before a loss.
-        if (shadows.objects().isEmpty()
-                || (map.protocol() < Salvages.SINCE_PROTOCOL && map.ancestry().hasLoss())) return;
+        if (shadows.objects().isEmpty()) return;
         long ref = shadows.objects().getLong(0);
         if (Refs.era(ref) > former.ancestry().era()) return;
         var id = new ObjectId(ObjectIds.clusterOf(ref, former), ref);

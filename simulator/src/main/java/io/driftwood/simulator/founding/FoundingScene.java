@@ -141,8 +141,7 @@ public final class FoundingScene {
 
     private static List<FoundingPhase> phasesOf(ClusterMap map) {
         var phases = EnumSet.range(FoundingPhase.DROP, FoundingPhase.SURVEY);
-        if (!map.ancestry().hasLoss() || map.protocol() < 10)
-            phases.removeAll(EnumSet.of(FoundingPhase.RELINK, FoundingPhase.RELINK_OLDER));
+        if (!map.ancestry().hasLoss()) phases.removeAll(EnumSet.of(FoundingPhase.RELINK, FoundingPhase.RELINK_OLDER));
         return List.copyOf(phases);
     }
 

@@ -15,7 +15,6 @@ import io.driftwood.storage.StorageSettings;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.NodeEntry;
 import io.driftwood.wire.Refs;
-import io.driftwood.wire.Salvages;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -75,8 +74,6 @@ record Remains(
         Set<Integer> absent = new TreeSet<>();
         for (NodeEntry node : former.nodes()) if (!disks.containsKey(node.address())) absent.add(node.id());
         var others = random.pick(List.of(FoundingPlan.OtherCopies.values()));
-        boolean finishesUpgrade = !losses.isEmpty() && former.protocol() < Salvages.SINCE_PROTOCOL && random.chance(70);
-        if (finishesUpgrade) former = former.withProtocol(Salvages.SINCE_PROTOCOL);
         FoundingPlan drawn = FoundingPlan.draw(Cluster.NAME, former, absent, copies, losses, others, random);
         // The first cluster did go on from these disks.
         if (losses.isEmpty()) drawn = drawn.asRestore();

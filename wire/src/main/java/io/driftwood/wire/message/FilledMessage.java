@@ -6,8 +6,6 @@ import io.driftwood.wire.Writer;
 
 /** X15: an acknowledgement which also says that each immutable object of the stretch now exists, with the image that was posted. */
 public record FilledMessage(DeliverAckMessage ack) implements MessageBody {
-    public static final int SINCE_PROTOCOL = 11;
-
     public static FilledMessage read(Reader in) {
         return new FilledMessage(DeliverAckMessage.read(in));
     }
