@@ -20,7 +20,7 @@ These were rejected by argument, and not built:
 
 **What remains.** Objects over 8 KiB are not moved, so a page that a freed one shares with a *live* one stays, uncounted, as before. That is at most two pages for each live object, and one on average. If every second object of 8,200 bytes is deleted, the rest take half as much again as they count for, until the holes are filled or they go too. A node in a program's own JVM has no helper, and leaves all this to the C library.
 
-**Tests.** `BlocksTest.pagesThatFreedBlocksSharedGoBack` asks the kernel which pages are resident. With blocks from `malloc`, 16 MB of 32 stayed at 8,264 bytes. `aHelperThatIsBehindKeepsNoBlockFromBeingUsedAgain` fails then too, and `blocksKeepTheirBytesWhileOthersAreFreedAndDiscarded` races three threads with the helper. `FreedMemoryTest` no longer counts the bytes that the helper is offered, since it is offered none.
+**Tests.** `BlocksTest.pagesThatFreedBlocksSharedGoBack` asks the kernel which pages are resident. With blocks from `malloc`, 16 MB of 32 stayed at 8,264 bytes. `aHelperThatIsBehindKeepsNoBlockFromBeingUsedAgain` fails then too, and `blocksKeepTheirBytesWhileOthersAreFreedAndDiscarded` races three threads with the helper. `FreedMemoryTest` used to count the bytes that the helper was offered, and now counts those that the kernel gets back while the helper works.
 
 **Cost.** A large object takes up to a sixty-fourth more. Each of 16 arenas may keep 1 MiB, where up to 64 MiB could wait before. Each size in use reserves 4 MiB of addresses. Where transparent huge pages are always on, large objects no longer get them.
 

@@ -1,7 +1,6 @@
 package io.driftwood.shard;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.gc.GcCommand;
@@ -10,6 +9,9 @@ import io.driftwood.platform.ProcessMemory;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Writer;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.stream.LongStream;
@@ -24,7 +26,7 @@ import org.junit.jupiter.api.parallel.Isolated;
 @EnabledOnOs(OS.LINUX)
 @Isolated // The helper is the whole process's: it would be handed other tests' pages, from their threads.
 class FreedMemoryTest implements MemoryHelper {
-    private static final int OBJECTS = 200;
+    private static final int OBJECTS = 8000;
     private static final int LONGS = 2500;
 
     private final Queue<Runnable> left = new ArrayDeque<>();
@@ -50,7 +52,7 @@ class FreedMemoryTest implements MemoryHelper {
     }
 
     @Test
-    void aSweepLeavesItsPagesToTheHelperWhichSparesTheirNeighbours() {
+    void aSweepLeavesItsPagesToTheHelperWhichSparesTheirNeighbours() throws IOException {
         try (Rig rig = new Rig(1 << 30)) {
             long[] objects = fill(rig);
             catchUp();
@@ -64,10 +66,12 @@ class FreedMemoryTest implements MemoryHelper {
                 rig.nowNs += 1_000_000;
                 rig.settle();
             }
-            assertFalse(left.isEmpty());
-
             long digest = rig.leader.digest();
+            long before = residentBytes();
             catchUp();
+            long givenBack = before - residentBytes();
+            // Each of two members has freed half. Live neighbours share some pages, and the JVM's own memory moves too.
+            assertTrue(givenBack >= 0.6 * Long.BYTES * LONGS * OBJECTS, givenBack + " bytes, of two members");
             assertEquals(digest, rig.leader.digest());
         }
     }
@@ -78,6 +82,13 @@ class FreedMemoryTest implements MemoryHelper {
             fill(rig);
         }
         assertTrue(!left.isEmpty() && left.size() < 10, left.size() + " tasks");
+    }
+
+    private static long residentBytes() throws IOException {
+        return Files.readAllLines(Path.of("/proc/self/smaps_rollup")).stream()
+                .filter(line -> line.startsWith("Anonymous:"))
+                .mapToLong(line -> 1024 * Long.parseLong(line.replaceAll("\\D", "")))
+                .sum();
     }
 
     private static long[] fill(Rig rig) {
