@@ -64,6 +64,17 @@ class UpgradeTest {
     }
 
     @Test
+    void andForAViewServerThatIsConnected() {
+        roll(LATER, SEEDS);
+        cluster.versions = EARLIER;
+        cluster.command(AdminCommand.STATUS, "");
+        cluster.versions = LATER;
+        assertRefused("Upgrade or stop it.");
+        cluster.operatorsHangUps++;
+        awaitFinished();
+    }
+
+    @Test
     void afterwardsTheEarlierBuildRefusesTheDiskAndTheLaterOneGoesOn() {
         roll(LATER, SEEDS);
         awaitFinished();

@@ -40,6 +40,7 @@ final class AdminCommandHandler {
     private final NodeLiveness liveness;
     private final LeaseManager leases;
     private final DirectoryHost host;
+    final RecentAskers askers = new RecentAskers();
 
     AdminCommandHandler(
             DirectoryState state, MapEditor editor, NodeLiveness liveness, LeaseManager leases, DirectoryHost host) {
@@ -181,6 +182,9 @@ final class AdminCommandHandler {
         } else if (!upgrade.obstacles().isEmpty()) {
             return Ruling.refusal("Not every node and program is known to speak protocol version " + target + ". "
                     + upgrade.obstacles());
+        } else if (!askers.allSpeak(target)) {
+            return Ruling.refusal("A view server or a command that does not speak protocol version " + target
+                    + " is connected. Upgrade or stop it.");
         }
         LOG.info("An operator finishes the upgrade to protocol version {}", target);
         return new Ruling(map.withProtocol(target), AdminCommand.SWITCHING + target + ".");

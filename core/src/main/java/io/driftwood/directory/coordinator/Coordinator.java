@@ -278,6 +278,7 @@ public final class Coordinator {
     }
 
     public void handle(AdminRequest request) {
+        commands.askers.add(request.from());
         switch (request.command()) {
             case STATUS, NODE_STATUS, PROGRAMS -> statusService.handle(request);
             case COLLECT -> {
