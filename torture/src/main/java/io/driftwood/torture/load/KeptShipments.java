@@ -76,9 +76,10 @@ public final class KeptShipments implements AutoCloseable {
         session.flatOut(_ -> {
             try (Scope held = session.heap.scope()) {
                 exportWideObjects(held);
-                collectBetweenLocalTraces();
             }
-            collectBetweenLocalTraces();
+            // Local traces begin about a second apart.
+            Clock.sleepMs(RecordingSession.random().nextInt(100, 1_300));
+            session.heap.operator().collect();
         });
     }
 
@@ -90,12 +91,6 @@ public final class KeptShipments implements AutoCloseable {
                     held,
                     elsewhere,
                     Draft.of().refs(session.allocate(held, large, Draft.of().refs(fields))));
-    }
-
-    /** Those begin about a second apart. */
-    private void collectBetweenLocalTraces() {
-        Clock.sleepMs(RecordingSession.random().nextInt(500, 1_800));
-        session.heap.operator().collect();
     }
 
     private Ref newOrders(Scope keeper) {
