@@ -206,7 +206,6 @@ final class FoundingAudit {
 
     /** H11: a restored cluster takes no id of the former's, and a salvaged one takes them all. */
     void checkIds(ClusterMap former, boolean isRestored) {
-        ClusterMap map = cluster.map();
         if (shadows.objects().isEmpty()) return;
         long ref = shadows.objects().getLong(0);
         if (Refs.era(ref) > former.ancestry().era()) return;
