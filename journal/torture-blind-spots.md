@@ -92,3 +92,12 @@ Slices of 11 to 18 ms had been seen that used 1 ms of processor time or less. As
 the monotonic clock, and every leader begins a slice in every turn. So `CpuClock` asks only when its last answer is 250 µs old, and
 otherwise assumes that the thread ran. That is at most 0.2% of a core, by arithmetic, and an error of a quarter of a millisecond. Nodes report the most
 processor time of any slice, which bounds the collector's own work whichever slice was longest.
+
+## Two planted bugs that it had stopped catching
+
+| bug | why it was missed | what changed | since |
+|---|---|---|---|
+| `ack-from-one-copy` | The patch broke only R1. R13 came later, and still held the answer back until two hosts had the entry, so no write was confirmed and lost. The nodes found two pasts, which was taken for the reason | The patch breaks both | It breaks promise 1 at the first cut, in one run of one |
+| `sweep-unseen-by-local-trace` | A local trace that begins in a cycle frees nothing old. One that begins before it has a head start, and has the loop to itself now that the mark is lent to a second thread. In a traced run, each that met a sweep had begun in a cycle | `large-heap` keeps dropping its 13 million references, which the local trace must follow and the mark need not | It breaks promise 3 in the one run of three minutes. With drops half as often, it did in one run of three |
+
+Dropping and refilling 160,000 small objects was tried first. Their allocation kept cycles running with no rest, so hardly any local trace began between two.
