@@ -157,6 +157,7 @@ public class JavaSide {
                 case "holds" -> HeapMap.open(schema, words[1], String.class, Hold.class).close();
                 case "lanes" -> HeapSortedMap.open(schema, words[1], Lane.class, Note.class).close();
                 case "instants" -> HeapSortedMap.open(schema, words[1], Instant.class, Note.class).close();
+                case "bands" -> HeapSortedMap.open(schema, words[1], Double.class, Note.class).close();
                 case "jobs" -> HeapMap.open(schema, words[1], String.class, Job.class,
                         Index.of("order", String.class, Job::order), Index.of("side", Side.class, Job::side)).close();
                 case "berths" -> HeapSortedMap.open(schema, words[1], Berth.class, Cargo.class).close();

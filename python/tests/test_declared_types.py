@@ -165,3 +165,11 @@ def test_keys_that_a_dict_would_merge_are_refused(new_map: NewMap, scope: Scope)
     with pytest.raises(BadArgumentError, match="take them for one"):
         instants.get_all(scope, twice)
     assert len(instants.get_all(scope, [key.astimezone(UTC) for key in twice * 2])) == 2
+
+
+def test_so_are_the_two_zeros(new_map: NewMap, scope: Scope) -> None:
+    bands = new_map("bands", Note)
+    bands.put(scope, 0.0, Note("above"))
+    bands.put(scope, -0.0, Note("below"))
+    with pytest.raises(BadArgumentError, match="take them for one"):
+        bands.get_all(scope, [-0.0, 0.0])

@@ -257,7 +257,8 @@ def _told_apart(keys: list[Any], written: list[Any], found: list[Any]) -> list[A
     firsts: dict[Any, int] = {}
     for at, key in enumerate(keys):
         first = firsts.setdefault(key, at)
-        if written[first] != written[at] and found[first] != found[at]:
+        # By their text, since 0.0 equals -0.0.
+        if repr(written[first]) != repr(written[at]) and found[first] != found[at]:
             raise BadArgumentError(
                 f"the map has {written[first]} and {written[at]} as two keys, but a dict would take them for one."
                 " Give times in UTC, or ask for them apart"
