@@ -150,7 +150,7 @@ final class MapImport {
 
     private void store(TypedTransaction tx, Object key, PlainRecord value) {
         Handle<Classless> held = mode == Mode.IN_PLACE ? map.entries.handle(tx, key) : null;
-        // An object's type never changes, so a peek will do, and the import conflicts only on what it reads to merge.
+        // An object's type never changes, so a peek will do.
         Declared old = held == null ? null : target.types().of(tx.peek().raw().read(held.ref()));
         if (held == null || old == null || old.isImmutable()) map.entries.put(tx, key, value);
         else if (old.number() == value.asReplacing(old).type().number())

@@ -9,6 +9,7 @@ import io.driftwood.client.collections.HeapEntry;
 import io.driftwood.client.collections.HeapMap;
 import io.driftwood.client.collections.HeapSortedMap;
 import io.driftwood.client.collections.Index;
+import io.driftwood.client.typed.Field;
 import io.driftwood.client.typed.Handle;
 import io.driftwood.client.typed.HeapName;
 import io.driftwood.client.typed.Immutable;
@@ -260,6 +261,26 @@ class DataCommandsTest extends SmallCluster {
     }
 
     record Voyage(long price, long booked, Leg leg, List<Handle<Vessel>> tugs) {}
+
+    record Papers(String a, String b, String c, String d, String e, String f, String g, String h) {}
+
+    @Test
+    void aLargeMutableValueIsImportedInPlaceAndOneThatWouldBeTooLargeFailsTheCheck() throws IOException {
+        Schema schema = Schema.declare(heap, Papers.class);
+        try (var papers = HeapMap.open(schema, "papers", String.class, Papers.class);
+                var scope = schema.scope()) {
+            var large = new Papers("a".repeat(1_500_000), "b", "c", "d", "e", "f", "g", "h");
+            Handle<Papers> shared = scope.allocate(Papers.class, large);
+            papers.put(scope, "p", shared);
+            export("papers");
+            scope.update(tx -> tx.set(shared, Field.of(Papers::h), "changed"));
+            driftwood().succeeds("import --in-place --map papers in");
+            assertEquals(large, scope.get(shared));
+
+            save("{'key':'p','value':{'b':'" + "b".repeat(1_000_000) + "'}}");
+            driftwood().fails("import --in-place --check --map papers in", "bytes in an object");
+        }
+    }
 
     @Test
     void anImportIsToldWhetherToChangeMutableValuesOrToReplaceThem() throws IOException {

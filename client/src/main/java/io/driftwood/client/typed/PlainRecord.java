@@ -102,13 +102,9 @@ public final class PlainRecord implements Classless {
         return made;
     }
 
-    /** Sets the components that it gives, in a mutable object of its type. */
+    /** Sets the components that it gives, in a mutable object of its type. That is one rewrite, where each string's own would be one. */
     public void setIn(Transaction tx, Ref object) {
-        for (int at = 0; at < values.size(); at++)
-            if (values.get(at) != LEFT_OUT)
-                new PlainField(types, type, at)
-                        .setting(tx, object, values.get(at))
-                        .run();
+        tx.setFields(object, tx.await(draftOver(tx.read(object), tx)));
     }
 
     /** As an object that takes another's place. */
