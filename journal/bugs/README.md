@@ -780,7 +780,6 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [undo-refused-as-stale](undo-refused-as-stale.md) | some of an older program's undos were refused, which 0.2.0 stored | fixed; what its manual refuses is refused |
 | [cancelled-task-drops-message](cancelled-task-drops-message.md) | a cancelled `asyncio` task drops the message that its thread goes on to receive | **open** |
 | [terminated-gateway-says-closed](terminated-gateway-says-closed.md) | a gateway that got SIGTERM told Python that the heap had been closed | fixed |
-| [undo-refused-as-stale](undo-refused-as-stale.md) | some of an older program's undos are refused, which 0.2.0 stored | **open** |
 | [finish-upgrade-strands-view-server](finish-upgrade-strands-view-server.md) | an upgrade was finished beside a view server of the earlier release | fixed |
 | [in-place-import-refuses-own-export](in-place-import-refuses-own-export.md) | a large mutable value could not be imported in place | fixed |
 | [python-get-all-mixes-zeros](python-get-all-mixes-zeros.md) | `get_all([-0.0, 0.0])` gave one key the other's value | fixed |
