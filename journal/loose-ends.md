@@ -109,7 +109,7 @@ An independent check saw both steps on real nodes, though never the failure itse
 - **MicroRaft logs what is thrown while it takes a ballot, and carries on.** From reading, that loses only a message: what our store and transport throw is thrown again by `Consensus.settle`, and a vote is sent only after it is recorded. To call its handlers directly would not reach the start of an election, which has a guard of its own.
   - **No bug,** by reading.
 - **600 watches of 1,000 objects each** reran 1,262 queries a second on an idle heap, and saw changes 3 to 5 s late, in one run with no control.
-  - **Open:** [large-watches-rerun-when-idle](bugs/large-watches-rerun-when-idle.md).
+  - **Fixed:** [large-watches-rerun-when-idle](bugs/large-watches-rerun-when-idle.md).
 - **The simulator seldom relinks an id** (T7): none of 150 seeds with foundings did. That rule rests on unit tests and on real processes.
   - **Not changed.**
 - **`TortureTest` failed once at `a5fb0954`, under a load of six times the cores.** A transaction that only read was refused after 2,594 ms, where the check allows 2,500. Reads took 48 ms at the median in that run. That the load was the cause is likely, but not shown.

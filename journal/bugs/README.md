@@ -381,7 +381,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [copy-after-set-loses-data](copy-after-set-loses-data.md) | a record that was read after a set in the same transaction lacked its newer data | fixed |
 | [costly-bounds-hold-other-shards](costly-bounds-hold-other-shards.md) | one frame of locks held a node's loop for over a second | fixed |
 | [costly-flood-deposes-leaders](costly-flood-deposes-leaders.md) | a flood of costly calls deposes one leader after another | fixed |
-| [costly-frame-deposes-leader](costly-frame-deposes-leader.md) | one frame of calls that have just become costly can cost an election | **open** |
+| [costly-frame-deposes-leader](costly-frame-deposes-leader.md) | one frame of calls that have just become costly can cost an election | fixed |
 | [crash-after-zone-and-coordinator](crash-after-zone-and-coordinator.md) | each new coordinator began a dead zone's grace period afresh | fixed |
 | [crash-beside-stopped-node](crash-beside-stopped-node.md) | a crash beside a dead zone and a stopped node leaves shards waiting for the zone | fixed |
 | [create-near-former-stop](create-near-former-stop.md) | a transaction cannot create near an object while a shard that the object has left is down | fixed |
@@ -440,7 +440,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [large-transactions-refuse-each-other](large-transactions-refuse-each-other.md) | large transactions that share no object are refused on crowded nodes | **open** |
 | [large-value-not-replaced](large-value-not-replaced.md) | a second put of a mutable value of 1.7 MB is over the limit of a request | fixed |
 | [large-value-not-updated](large-value-not-updated.md) | update and load could not replace a mutable value of 1.7 MB | fixed |
-| [large-watches-rerun-when-idle](large-watches-rerun-when-idle.md) | hundreds of large watches ran their queries again and again, though nothing changed | **open** |
+| [large-watches-rerun-when-idle](large-watches-rerun-when-idle.md) | hundreds of large watches ran their queries again and again, though nothing changed | fixed |
 | [last-of-directory-needs-salvage](last-of-directory-needs-salvage.md) | a node that is lost while another is suspended takes a salvage | **open** |
 | [last-release-cannot-skip-other-record](last-release-cannot-skip-other-record.md) | a client of the last release could not read a value whose newer component it should have ignored | fixed |
 | [late-command-undoes-a-later-one](late-command-undoes-a-later-one.md) | a copy of an operator's command that came late undid the next command | fixed |

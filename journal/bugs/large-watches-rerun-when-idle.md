@@ -1,6 +1,6 @@
 # large-watches-rerun-when-idle: hundreds of large watches ran their queries again and again, though nothing changed
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by** an independent check.
 
@@ -8,10 +8,16 @@
 
 It was tried again on an embedded cluster with three cores, and all the objects on one shard. 600 watches of 10 objects, and 60 of 1,000, reran nothing when idle, and all saw a change within 80 and 201 ms. The trial of 600 of 1,000 had not ended after four minutes.
 
-**Cause.** A node has 16 MiB for waits, and each object in one takes 112 bytes, so these would need 67 MB. It forgets the oldest, and looks at each anew when it is renewed. A turn looks at 4,096 objects, and wakes the rest unseen (W4). Renewals come together, so most are woken. Each then runs its query, and asks again at once.
+**Cause.** A node has 16 MiB for waits, and each object in one takes 112 bytes, so these would need 67 MB. It forgets the oldest, and looks at each anew when it is renewed. A turn looked at 4,096 objects, and woke the rest unseen. Renewals come together, so most were woken. Each then ran its query, and asked again at once.
 
-**Fix.** None yet. Three ways were weighed, and none was built. To drop what a turn has no time for could hide a change for good, since renewals come in the same order every time. To have a watch rest for a second after a needless wake still leaves 600,000 reads a second. What is left to try is to keep such frames for later turns, within the budget, and to have programs spread their renewals over the second.
+**Fix.** A turn begins on new waits until it has looked at about 1,000 objects, and the rest queue for later turns, unseen and asleep. A shard's queue has 6 MiB of the node's share for reads.
+From half full it drops waits by chance, since renewals come in the same order every time, and to drop the last would hide their changes for good. Only if the node's whole share is taken is a wait still woken unseen.
 
-**Tests.** `WatchesTest.theRenewalOfManyLargeWaitsWakesNobodyIfNothingHasChanged` is expected to fail.
+To have a watch rest for a second after a needless wake would have left 600,000 reads a second. Programs need not spread their renewals: each sends a shard only 512 KiB of them every 250 ms.
 
-**Cost.** None.
+**What is left.** A wait for which the node has no room sees a change only when it is renewed. At that pace, a program renews about 80,000 objects a second on each shard.
+
+**Tests.** `WatchesTest.theRenewalOfManyLargeWaitsWakesNobodyIfNothingHasChanged`, `noneOfThemIsPassedOverForGood` with its planted bug, and `aChangeToWhatAQueuedWaitHasSeenWakesIt`.
+`aTurnLooksAtOnlySoMuchAndWakesTheRest` asserted the needless wakes. Its successor asserts that a turn looks at one such wait where it looked at two, and that later turns wake all the rest.
+
+**Cost.** A new wait may be a few turns behind large ones.

@@ -31,11 +31,16 @@ final class ClientSessions {
 
     private static final int MAX_REFUSALS_BYTES = 4 << 10;
     private static final int MAX_IDLE_BYTES = 512 << 10;
+    private static final int MAX_IDLE_REPEAT_BYTES = 16 << 10;
 
     final ReplyQuota quota;
     private final Heap heap;
     private final Long2ObjectHashMap<ClientSession> byId = new Long2ObjectHashMap<>();
     private final Writer reply = new Writer();
+
+    /** M4: a reply may be asked for again while another is half made. */
+    private final Writer repeat = new Writer();
+
     private final ReplyMessage replyHead = new ReplyMessage();
     private @Nullable ReplySnapshot snapshot;
 
@@ -81,12 +86,12 @@ final class ClientSessions {
     }
 
     void resend(ClientSession session, long number, Consumer<Writer> to) {
-        if (!session.replies.copy(number, beginReply(number))) return;
-        int unrun = Bytes.i32(reply.array(), reply.length() - 4);
-        reply.truncate(reply.length() - 4);
-        for (; unrun > 0; unrun--) reply.code(Outcome.BUSY).i32(0);
-        to.accept(reply);
-        reply.reset(MAX_IDLE_BYTES);
+        if (!session.replies.copy(number, replyHead.set(number).frame(repeat, heap.shard()))) return;
+        int unrun = Bytes.i32(repeat.array(), repeat.length() - 4);
+        repeat.truncate(repeat.length() - 4);
+        for (; unrun > 0; unrun--) repeat.code(Outcome.BUSY).i32(0);
+        to.accept(repeat);
+        repeat.reset(MAX_IDLE_REPEAT_BYTES);
     }
 
     /** V5. A backup has no limit that would bound its replies, and a write there does nothing that its program must learn of. */

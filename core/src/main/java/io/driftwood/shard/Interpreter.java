@@ -38,6 +38,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,11 +50,8 @@ import org.slf4j.LoggerFactory;
 final class Interpreter {
     private static final Logger LOG = LoggerFactory.getLogger(Interpreter.class);
 
-    /** Once a frame has read, rewritten or undone this much, its other requests get BUSY, and others get a turn. */
-    private static final int FRAME_BUDGET_BYTES = 1 << 20;
-
     /**
-     * The same for all the frames of an entry, which can be a thousand. What is logged outlasts its sender, a failover and a
+     * As {@link RunningFrame}'s, for all the frames of an entry, which can be a thousand. What is logged outlasts its sender, a failover and a
      * restart, so its cost must be bounded as its bytes are.
      */
     private static final int ENTRY_BUDGET_BYTES = 8 << 20;
@@ -65,6 +63,9 @@ final class Interpreter {
 
     /** The same for a lock, a root or a ticket that comes or goes. */
     private static final int WORK_BYTES_PER_ROW = 128;
+
+    /** To read the clock after each would take a hundredth of their time. */
+    private static final int REQUESTS_PER_LOOK = 4;
 
     private static final int MAX_LISTED_ROOTS = Limit.LISTED_ROOTS.max();
 
@@ -127,63 +128,50 @@ final class Interpreter {
     }
 
     /** For a frame that writes, what its record says of the sender's token, and its session. */
-    void beginWrite(int token, ClientSession session) {
+    void beginWrite(RunningFrame frame, int token, ClientSession session) {
+        if (entryBudgetBytes < 0) frame.refuseRest();
         earlier.beginFrame(session);
         this.token = token;
     }
 
-    /**
-     * Appends an outcome for each request to the reply, and returns how many there were.
-     *
-     * @param roomBytes a request whose results would take the reply past this is refused
-     * @param ifNoRoom what it is told, unless earlier requests of the frame have taken some of that room. Null is a bare BUSY
-     */
-    int run(
-            Reader frame,
-            int program,
-            FrameKind kind,
-            Writer reply,
-            long number,
-            @Nullable ClientRootSet clientRoots,
-            int roomBytes,
-            @Nullable RequestFailure ifNoRoom) {
-        this.program = program;
-        this.kind = kind;
-        results.beginFrame(reply, number, clientRoots, roomBytes, ifNoRoom);
-        boolean isEntrySpent = kind == FrameKind.WRITE && entryBudgetBytes < 0;
-        int replyAt = reply.length();
-        int budgetEnd = replyAt + FRAME_BUDGET_BYTES;
-        int count = 0;
-        for (; frame.hasMore(); count++) {
-            in.slice(frame, frame.i32());
+    /** Appends an outcome to the frame's reply for each of the requests, or for the first few if it must stop. */
+    void run(Reader requests, RunningFrame frame, @Nullable ClientRootSet clientRoots, BooleanSupplier mustStop) {
+        program = frame.program;
+        kind = frame.kind;
+        frame.direct(results, clientRoots);
+        while (requests.hasMore()) {
+            in.slice(requests, requests.i32());
             in.mark();
-            results.beginRequest();
-            if (sampler != null) sampler.beginRequest(program);
-            try {
-                results.checkRoomToRun();
-                if (isEntrySpent || reply.length() > budgetEnd) throw new RequestFailure(Outcome.BUSY);
-                runRequest();
-                if (hasConflict) budgetEnd -= fail(conflict);
-                else succeed();
-            } catch (RequestFailure failure) {
-                budgetEnd -= fail(failure);
-            } catch (MalformedException e) {
-                budgetEnd -= fail(new RequestFailure("malformed request: " + e.getMessage()));
-            } catch (HeapAccessException bug) {
-                budgetEnd -= fail(survive(bug));
-            }
-            budgetEnd -= finish();
+            boolean isSpent = frame.isSpent();
+            frame.workBytes += runOrRefuse(isSpent) + finish();
+            if (clientRoots != null) state.noteRequest(!isSpent);
+            if (++frame.count % REQUESTS_PER_LOOK == 0 && mustStop.getAsBoolean()) break;
         }
-        results.endFrame();
-        int workBytes = replyAt + FRAME_BUDGET_BYTES - budgetEnd;
+        frame.unrun += results.unrun();
+        results.endRequests();
         // Results are only copied, which is much quicker than other work.
-        if (kind == FrameKind.WRITE) entryBudgetBytes -= workBytes + (reply.length() - replyAt) / 4;
-        return count;
+        if (kind == FrameKind.WRITE && !requests.hasMore())
+            entryBudgetBytes -= frame.workBytes + frame.resultBytes() / 4;
     }
 
-    /** How many requests at the end of the latest frame found no room in its reply at all. */
-    int unrun() {
-        return results.unrun();
+    /** Returns how many bytes of results were wasted. */
+    private int runOrRefuse(boolean isBusy) {
+        results.beginRequest();
+        if (sampler != null) sampler.beginRequest(program);
+        try {
+            results.checkRoomToRun();
+            if (isBusy) throw new RequestFailure(Outcome.BUSY);
+            runRequest();
+            if (hasConflict) return fail(conflict);
+            succeed();
+            return 0;
+        } catch (RequestFailure failure) {
+            return fail(failure);
+        } catch (MalformedException e) {
+            return fail(new RequestFailure("malformed request: " + e.getMessage()));
+        } catch (HeapAccessException bug) {
+            return fail(survive(bug));
+        }
     }
 
     /**

@@ -87,6 +87,7 @@ final class RequestHandler {
     private final LeaderCollector collector;
     private final Routes routes;
     private final Reads reads;
+    private final ReadRunner runner;
     private final TurnCaller turns;
     private final LockWaiters lockWaiters;
     private final CreditPool readCredit;
@@ -105,6 +106,9 @@ final class RequestHandler {
     private int clientsAfterTidying;
     private int fencedAtTidying;
     private long applyingSinceNs;
+
+    /** What the frame that is being applied has taken of earlier turns. */
+    private long appliedForNs;
 
     /** Whose frame the interpreter has. */
     private long runningSession;
@@ -141,7 +145,8 @@ final class RequestHandler {
         @Override
         public void accept(Writer frame) {
             reply(this, true, link, frame);
-            writeCredit.worked(loop.nanoTime() - applyingSinceNs);
+            writeCredit.worked(appliedForNs + loop.nanoTime() - applyingSinceNs);
+            appliedForNs = 0;
         }
     }
 
@@ -166,14 +171,14 @@ final class RequestHandler {
         this.readAccount = context.budget().open(Use.READS);
         this.reads = new Reads(
                 group, context.loop(), readAccount, state.prefetcher, new CopyBatch(copies), readTimes, this::due);
+        this.runner = new ReadRunner(interpreter, loop);
         this.turns = new TurnCaller(
                 state, log, (id, claim) -> wake(id, WakeMessage.forClaim(claim).token()));
         this.readCredit = new CreditPool(beganNs);
         this.writeCredit = new CreditPool(beganNs);
         this.backlog = new BacklogWatch(beganNs);
         this.referrers = new Referrers(state);
-        this.watches = new Watches(
-                state, interpreter.tables(), context.loop(), context.budget().open(Use.WATCHES));
+        this.watches = new Watches(state, interpreter.tables(), loop, context.budget());
         this.lockWaiters = new LockWaiters(context.budget().open(Use.WATCHES), this::wake);
         interpreter.results().listenForLocks(rank -> lockWaiters.add(runningSession, rank));
         state.participant.listen(lockWaiters);
@@ -342,8 +347,7 @@ final class RequestHandler {
         FrameKind kind = type == MessageType.IMMUTABLE_READ || wasPassed ? FrameKind.IMMUTABLE_READ : FrameKind.READ;
         int bytes = body.remaining() - out.length();
         runningSession = id;
-        int count = interpreter.run(
-                body, SessionId.program(id), kind, out, number, collector.clientRoots(id), Integer.MAX_VALUE, null);
+        int count = runner.run(body, SessionId.program(id), kind, number, out, collector.clientRoots(id), sinceNs);
         requests += count;
         readCredit.answered(client.readShare, bytes + out.length(), count, sinceNs);
         replyAndPassOn(client, from, type == MessageType.PROVISIONAL_READ && count == 1);
@@ -396,7 +400,7 @@ final class RequestHandler {
         }
         // Keep repeats, and frames that have overtaken another, out of the log. The program sends them again.
         long last = Math.max(client.lastProposed, session == null ? 0 : session.lastWrite);
-        if (!Shard.isNext(write, last)) return;
+        if (!WriteApplier.isNext(write, last)) return;
         // M2: even a frame that is wholly refused leaves a reply. A program that keeps to its window never has more.
         int kept = session == null ? 0 : session.replies.countAfter(write.resolved());
         if (kept + client.writesWaiting >= MessageType.MAX_WRITES_IN_FLIGHT) return;
@@ -498,6 +502,16 @@ final class RequestHandler {
         return client;
     }
 
+    /** That frame waits again, for the rest of its requests. */
+    void stoppedApplying(long id) {
+        ClientConnection client = clients.get(id);
+        if (client == null) return;
+        long nowNs = loop.nanoTime();
+        client.writesWaiting++;
+        writeCredit.countInside(1, nowNs);
+        appliedForNs += nowNs - applyingSinceNs;
+    }
+
     ClientRootSet clientRoots(long id) {
         return collector.clientRoots(id);
     }
@@ -560,9 +574,9 @@ final class RequestHandler {
                 requests, Math.max(readCredit.backlogNs(nowNs), writeCredit.backlogNs(nowNs)), nowNs);
     }
 
-    /** Whether reads are left over for the next turn. */
+    /** Whether reads or waits are left over for the next turn. */
     boolean isBehind() {
-        return reads.isBehind();
+        return reads.isBehind() || watches.isBehind();
     }
 
     void close() {

@@ -10,6 +10,7 @@ import io.driftwood.heap.ChunkedBuffer;
 import io.driftwood.heap.ForwarderLayout;
 import io.driftwood.heap.Heap;
 import io.driftwood.heap.HeapPager;
+import io.driftwood.platform.Loop;
 import io.driftwood.shard.access.ChannelQueues;
 import io.driftwood.shard.access.ClaimTable;
 import io.driftwood.shard.access.LockTable;
@@ -60,6 +61,7 @@ final class ShardState implements RootProvider {
 
     private final GapAllowance gaps = new GapAllowance();
     private final ShardObserver observer;
+    private final Loop loop;
     private final VersionRange spoken;
 
     /**
@@ -82,6 +84,7 @@ final class ShardState implements RootProvider {
 
     ShardState(int id, ShardContext context) {
         observer = context.observer();
+        loop = context.loop();
         spoken = context.versions();
         heap = new Heap(id);
         locks = new LockTable(context.hashSeed());
@@ -124,6 +127,10 @@ final class ShardState implements RootProvider {
             if (ticket == null || ticket.endMs() >= clockMs) break;
             unpin(ticket);
         }
+    }
+
+    void noteRequest(boolean wasRun) {
+        observer.tookRequest(loop, wasRun);
     }
 
     /** U4. A member that went on in a version which it does not know would come to differ from the others. */

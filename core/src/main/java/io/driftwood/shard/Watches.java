@@ -3,8 +3,10 @@ package io.driftwood.shard;
 import io.driftwood.heap.Heap;
 import io.driftwood.platform.Link;
 import io.driftwood.platform.Loop;
+import io.driftwood.platform.MemoryBudget;
 import io.driftwood.platform.MemoryBudget.Account;
 import io.driftwood.platform.MemoryBudget.Priority;
+import io.driftwood.platform.MemoryBudget.Use;
 import io.driftwood.shard.access.ChannelQueues;
 import io.driftwood.wire.Condition;
 import io.driftwood.wire.ObjectLayout;
@@ -27,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * has seen, and is woken once, as soon as that is not so.
  *
  * <p>W3. None of this is replicated. To forget a wait is harmless, since the program asks again, and so is to wake one for nothing.
+ *
+ * <p>M4. A turn looks at only so many new waits, and the rest queue for later ones. To wake those unseen would have each run its query and ask
+ * again at once, which would never end if there is no room to keep them all.
  */
 final class Watches {
     private static final int WAITER_BYTES = 176;
@@ -42,11 +47,18 @@ final class Watches {
     private static final int MAX_IDLE_BYTES = 4096;
     private static final int REMAINDERS = 1024;
 
+    /** A turn begins on no more waits after this. */
+    private static final int TURN_WORK_BYTES = Condition.MAX_WORK_BYTES / 4;
+
+    /** Half of it holds all that a program sends at once. */
+    private static final int MAX_QUEUED_BYTES = 6 << 20;
+
     private final Heap heap;
     private final ChannelQueues channels;
     private final Tables tables;
     private final Loop loop;
     private final Account account;
+    private final Account queueAccount;
     private final IntConsumer changing = this::changing;
     private final Writer out = new Writer();
 
@@ -62,7 +74,16 @@ final class Watches {
     /** The slots with chains that the entry being applied has touched. */
     private final IntArrayList changed = new IntArrayList();
 
+    /** Those that have yet to be looked at, oldest first. */
+    private final LinkedHashMap<Name, Unseen> queued = new LinkedHashMap<>();
+
+    /** Of the wait that is being looked at, or of the turn's changes. */
     private int workBytes;
+
+    private int workOnWaitsBytes;
+    private int workOnChangesBytes;
+
+    private record Unseen(Link link, List<Condition> conditions) {}
 
     /** M4: a program chooses its tokens. Keys that have an order are kept in a tree if they share a hash. */
     private record Name(long session, long token) implements Comparable<Name> {
@@ -109,13 +130,14 @@ final class Watches {
         }
     }
 
-    Watches(ShardState state, Tables tables, Loop loop, Account account) {
+    Watches(ShardState state, Tables tables, Loop loop, MemoryBudget budget) {
         this.heap = state.heap;
         this.channels = state.channels;
         this.tables = tables;
         this.loop = loop;
         earliestAskedNs = loop.nanoTime();
-        this.account = account;
+        this.account = budget.open(Use.WATCHES);
+        this.queueAccount = budget.open(Use.READS);
     }
 
     void receive(long session, Link from, WatchMessage message) {
@@ -123,21 +145,39 @@ final class Watches {
         for (WatchMessage.Wait wait : message.waits()) {
             Name name = new Name(session, wait.token());
             Waiter waiter = waiters.get(name);
-            if (waiter == null) {
-                // W2: the change may have come between the program's read and this frame, or its WAKE may have been
-                // lost.
-                if (!wait.conditions().stream().allMatch(this::holds)) {
-                    wake(from, name);
-                    continue;
-                }
-                if (!takeRoom(wait.conditions())) continue;
-                waiter = add(name, from, wait.conditions());
-            }
-            waiter.link = from;
-            waiter.askedNs = nowNs;
-            waiters.putLast(name, waiter);
-            heap.listenForChanges(changing);
+            if (waiter != null) renew(waiter, from, nowNs);
+            else if (queued.isEmpty() && workOnWaitsBytes < TURN_WORK_BYTES) look(name, from, wait.conditions(), nowNs);
+            else enqueue(name, new Unseen(from, wait.conditions()));
         }
+    }
+
+    private void renew(Waiter waiter, Link from, long nowNs) {
+        waiter.link = from;
+        waiter.askedNs = nowNs;
+        waiters.putLast(waiter.name, waiter);
+        heap.listenForChanges(changing);
+    }
+
+    /** W2: the change may have come between the program's read and now, or its WAKE may have been lost. */
+    private void look(Name name, Link from, List<Condition> conditions, long nowNs) {
+        workBytes = 0;
+        if (!conditions.stream().allMatch(this::holds)) wake(from, name);
+        else if (takeRoom(conditions)) renew(add(name, from, conditions), from, nowNs);
+        workOnWaitsBytes += workBytes;
+    }
+
+    private void enqueue(Name name, Unseen wait) {
+        if (queued.computeIfPresent(name, (_, same) -> new Unseen(wait.link, same.conditions)) != null) return;
+        // By chance, from half full on. Renewals come in the same order every time, so the last would never be looked
+        // at.
+        long excessBytes = queueAccount.bytes() - MAX_QUEUED_BYTES / 2;
+        if (excessBytes > 0 && loop.random().nextLong(MAX_QUEUED_BYTES / 2) < excessBytes) return;
+        if (queueAccount.tryTake(sizeBytes(wait.conditions), Priority.BULK)) queued.put(name, wait);
+        else wake(wait.link, name);
+    }
+
+    boolean isBehind() {
+        return !queued.isEmpty();
     }
 
     /** It pays no heed to locks. A prepared write wakes the program when its decision comes (X5). */
@@ -186,8 +226,7 @@ final class Watches {
 
     /** W4: the oldest make way. Those who still wait will ask again, and those who have gone will not. */
     private boolean takeRoom(List<Condition> conditions) {
-        long bytes =
-                WAITER_BYTES + conditions.stream().mapToLong(Watches::sizeBytes).sum();
+        long bytes = sizeBytes(conditions);
         while (!account.tryTake(bytes, account.bytes() + bytes < LITTLE_BYTES ? Priority.SYSTEM : Priority.BULK)) {
             if (waiters.isEmpty()) return false;
             forget(oldest());
@@ -208,6 +247,10 @@ final class Watches {
             waiter.conditions.add(added);
         }
         return waiter;
+    }
+
+    private static long sizeBytes(List<Condition> conditions) {
+        return WAITER_BYTES + conditions.stream().mapToLong(Watches::sizeBytes).sum();
     }
 
     private static long sizeBytes(Condition condition) {
@@ -252,6 +295,7 @@ final class Watches {
     void applied() {
         if (changed.isEmpty()) return;
         List<Waiter> stale = new ArrayList<>();
+        workBytes = workOnChangesBytes;
         for (int i = 0; i < changed.size(); i++) {
             Chain chain = bySlot.get(changed.getInt(i));
             if (chain == null) continue;
@@ -260,6 +304,7 @@ final class Watches {
                 if (each.condition.kind() == Condition.Kind.IMAGE || !holds(each.condition)) stale.add(each.waiter);
         }
         changed.clear();
+        workOnChangesBytes = workBytes;
         for (Waiter waiter : stale) if (forget(waiter)) wake(waiter.link, waiter.name);
     }
 
@@ -268,7 +313,17 @@ final class Watches {
     }
 
     void endTurn() {
-        workBytes = 0;
+        while (!queued.isEmpty() && workOnWaitsBytes < TURN_WORK_BYTES) {
+            Map.Entry<Name, Unseen> next = queued.pollFirstEntry();
+            queueAccount.giveBack(sizeBytes(next.getValue().conditions));
+            look(next.getKey(), next.getValue().link, next.getValue().conditions, loop.nanoTime());
+        }
+        workOnWaitsBytes = 0;
+        workOnChangesBytes = 0;
+        forgetLapsed();
+    }
+
+    private void forgetLapsed() {
         if (waiters.isEmpty()) return;
         long nowNs = loop.nanoTime();
         if (nowNs - earliestAskedNs <= LIFE_NS) return;
@@ -286,5 +341,6 @@ final class Watches {
     void close() {
         heap.listenForChanges(null);
         account.giveBackAll();
+        queueAccount.giveBackAll();
     }
 }

@@ -36,6 +36,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** One shard with two members and a perfect log, driven by hand. It plays the programs and the coordinator too. */
 final class Rig implements AutoCloseable {
@@ -76,6 +77,10 @@ final class Rig implements AutoCloseable {
     final ArrayDeque<Runnable> offloaded = new ArrayDeque<>();
     /** No timer fires by itself. */
     Consumer<Runnable> onSchedule = _ -> {};
+
+    /** If there is one, the leader is always out of time as it applies an entry, and this is run whenever it stops. */
+    @Nullable
+    Runnable betweenPieces;
 
     ShardObserver leaderObserver = ShardObserver.NONE;
     private boolean isLeaderApplying;
@@ -475,7 +480,9 @@ final class Rig implements AutoCloseable {
             pending.add(() -> {
                 follower.apply(Reader.of(copy));
                 isLeaderApplying = true;
-                leader.apply(Reader.of(copy));
+                Shard applier = leader;
+                if (betweenPieces == null) applier.apply(Reader.of(copy));
+                else while (!applier.applyUntil(Reader.of(copy), nowNs - 1)) betweenPieces.run();
                 isLeaderApplying = false;
             });
         }

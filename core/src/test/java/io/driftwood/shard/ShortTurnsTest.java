@@ -15,7 +15,10 @@ import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.ReplyHeader;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -124,6 +127,89 @@ class ShortTurnsTest {
         copy.apply(Reader.of(entries.getFirst()));
         assertEquals(rig.leader.digest(), copy.digest());
         copy.close();
+    }
+
+    /** The follower never stops, and the rig compares the two, with their recorded replies. */
+    @Test
+    void soDoesAFrameWhoseLeaderServesReadsAndRepeatsMeanwhile() {
+        long counter = rig.allocate();
+        byte[] get = new Writer().code(Op.GET_LONG).i64(counter).i32(0).toArray();
+        byte[] repeat = new Writer().i64(1).i64(0).i64(0).toArray();
+        var other = new Rig.Wire();
+        rig.leader.fromProgram(MessageType.WRITE, 2, other, Reader.of(repeat));
+        rig.settle();
+
+        Set<Long> seen = new HashSet<>();
+        rig.betweenPieces = () -> {
+            rig.leader.fromProgram(MessageType.WRITE, 2, other, Reader.of(repeat));
+            rig.submit(MessageType.IMMUTABLE_READ, List.of(get));
+            rig.leader.endTurn();
+            assertEquals(Outcome.UNCONFIRMED, Outcome.read(rig.nextReply()));
+            seen.add(rig.leader.state().heap.getLong(Refs.slot(counter), 0));
+        };
+        rig.submit(MessageType.WRITE, adds(counter));
+        rig.settle();
+        assertTrue(seen.size() >= FRAMES / 5, seen::toString);
+        assertTrue(other.frames.size() > seen.size());
+        Reader reply = rig.nextReply();
+        for (long before = 0; before < FRAMES; before++) {
+            assertEquals(Outcome.OK, Outcome.read(reply));
+            assertEquals(before, Reader.of(reply.bytes()).i64());
+        }
+    }
+
+    @Test
+    void orIsDeposed() {
+        long counter = rig.allocate();
+        int[] pieces = {0};
+        rig.betweenPieces = () -> {
+            if (++pieces[0] == 3) rig.failOver();
+        };
+        rig.submit(MessageType.WRITE, adds(counter));
+        rig.settle();
+        assertEquals(0, rig.program.frames.size());
+        assertEquals(FRAMES, rig.follower.state().heap.getLong(Refs.slot(counter), 0));
+    }
+
+    /** L2: what the first requests allocate is in no reply yet, and nothing else points to it. */
+    @Test
+    void orCollectsLocally() {
+        rig.collects = false;
+        rig.allocate();
+        int[] pieces = {0};
+        rig.betweenPieces = () -> {
+            if (++pieces[0] != 3) return;
+            rig.nowNs += 60_000 * MS;
+            assertTrue(rig.leader.slice());
+            for (boolean more = true; more; ) more = rig.leader.slice();
+        };
+        rig.submit(
+                MessageType.WRITE,
+                Collections.nCopies(FRAMES, Rig.allocation(new Writer()).toArray()));
+        rig.settle();
+        rig.collects = true;
+        rig.settle();
+        assertTrue(pieces[0] > 3);
+        assertEquals(1 + FRAMES, rig.follower.objects().length);
+    }
+
+    private static List<byte[]> adds(long counter) {
+        return Collections.nCopies(
+                FRAMES, new Writer().code(Op.ADD).i64(counter).i32(0).i64(1).toArray());
+    }
+
+    @Test
+    void aFrameOfReadsThatTakesTooLongHasTheRestRefused() {
+        byte[] read = new Writer().code(Op.READ).i64(rig.allocate()).toArray();
+        rig.submit(MessageType.READ, Collections.nCopies(FRAMES, read));
+        rig.clockStepNs = 20 * MS;
+        rig.collects = false;
+        rig.settle();
+        List<Outcome> outcomes = new ArrayList<>();
+        for (Reader reply = rig.nextReply(); reply.hasMore(); reply.bytes()) outcomes.add(Outcome.read(reply));
+        assertEquals(FRAMES, outcomes.size());
+        assertEquals(
+                List.of(Outcome.OK, Outcome.BUSY), outcomes.stream().distinct().toList());
     }
 
     @Test

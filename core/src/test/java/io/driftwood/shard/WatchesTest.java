@@ -1,11 +1,11 @@
 package io.driftwood.shard;
 
+import static java.util.stream.Collectors.toCollection;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.gc.CollectorSettings;
 import io.driftwood.platform.MemoryBudget;
-import io.driftwood.testing.KnownBug;
 import io.driftwood.wire.Condition;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.ObjectLayout;
@@ -17,7 +17,10 @@ import io.driftwood.wire.message.DeliveryKind;
 import io.driftwood.wire.message.WakeMessage;
 import io.driftwood.wire.message.WatchMessage;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -127,20 +130,23 @@ class WatchesTest {
     }
 
     @Test
-    void aTurnLooksAtOnlySoMuchAndWakesTheRest() {
+    void aTurnLooksAtOnlySoMuchAndLaterOnesAtTheRest() {
         Writer large = new Writer().code(Op.ALLOCATE).i64(ObjectLayout.header(0, 0, 1 << 16, 0));
         large.reserve(8 << 16);
-        Condition seen = imageOf(rig.results(large).i64());
+        long wide = rig.results(large).i64();
+        Condition seen = imageOf(wide);
         List<WatchMessage.Wait> waits = new ArrayList<>();
         for (int token = 0; token < 100; token++) waits.add(new WatchMessage.Wait(token, List.of(seen)));
-        send(new WatchMessage(waits));
-        assertEquals(98, woken().size());
-        assertTrue(heldBytes() > 0);
+        rig.results(new Writer().code(Op.SET_LONG).i64(wide).i32(0).i64(1));
+        arrive(new WatchMessage(waits));
+        rig.leader.endTurn();
+        assertEquals(List.of(0L), woken());
+        rig.settle();
+        assertEquals(LongStream.range(1, 100).boxed().toList(), woken());
     }
 
     /** They don't fit, so each renewal is looked at anew. */
     @Test
-    @KnownBug("large-watches-rerun-when-idle")
     void theRenewalOfManyLargeWaitsWakesNobodyIfNothingHasChanged() {
         List<Condition> seen =
                 Stream.generate(() -> imageOf(rig.allocate())).limit(1000).toList();
@@ -153,6 +159,33 @@ class WatchesTest {
             if (wait.token() % 10 == 9) rig.settle();
         }
         assertEquals(0, woken().size());
+    }
+
+    /** Far more come at once than can queue, and in the same order each time. */
+    @Test
+    void noneOfThemIsPassedOverForGood() {
+        List<Condition> seen = new ArrayList<>(Collections.nCopies(1000, imageOf(rig.allocate())));
+        seen.add(imageOf(object));
+        set(1);
+        Set<Long> asleep = LongStream.range(0, 100).boxed().collect(toCollection(TreeSet::new));
+        for (int round = 0; round < 100 && !asleep.isEmpty(); round++) {
+            for (long token = 0; token < 100; token++)
+                arrive(new WatchMessage(List.of(new WatchMessage.Wait(token, seen))));
+            rig.settle();
+            List<Long> woken = woken();
+            assertTrue(woken.size() < 100);
+            woken.forEach(asleep::remove);
+        }
+        assertEquals(Set.of(), asleep);
+    }
+
+    @Test
+    void aChangeToWhatAQueuedWaitHasSeenWakesIt() {
+        List<Condition> much = Collections.nCopies(1100, imageOf(rig.allocate()));
+        for (long token = 0; token < 10; token++) arrive(new WatchMessage(List.of(new WatchMessage.Wait(token, much))));
+        arrive(new WatchMessage(List.of(new WatchMessage.Wait(10, List.of(imageOf(object))))));
+        set(1);
+        assertEquals(List.of(10L), woken());
     }
 
     private static Writer table(Writer request, int high) {

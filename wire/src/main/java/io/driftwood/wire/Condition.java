@@ -10,7 +10,7 @@ import java.security.NoSuchAlgorithmException;
  * @param key for {@link Kind#ENTRY}
  */
 public record Condition(Kind kind, long object, long expected, int field, byte[] key) {
-    /** M4: once a leader has looked at this much in a turn, it wakes rather than look. */
+    /** M4: once a leader has looked at this much of one wait, or of a turn's changes, it wakes rather than look. */
     public static final int MAX_WORK_BYTES = 1 << 20;
 
     /** What a condition counts as, besides its key or its object's image. */

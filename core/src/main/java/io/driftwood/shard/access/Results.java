@@ -45,9 +45,15 @@ public final class Results {
         lockListener = leader;
     }
 
-    /** @param roots null on a follower, which keeps no client roots */
-    public void beginFrame(
+    /**
+     * Before some or all of a frame's requests.
+     *
+     * @param replyAt where the outcome of its first is
+     * @param roots null on a follower, which keeps no client roots
+     */
+    public void beginRequests(
             Writer reply,
+            int replyAt,
             long frameNumber,
             @Nullable ClientRootSet roots,
             int roomBytes,
@@ -56,14 +62,14 @@ public final class Results {
         out = reply;
         refusal = ifNoRoom;
         unrun = 0;
-        frameAt = reply.length();
+        frameAt = replyAt;
         roomEnd = (long) frameAt + roomBytes;
         number = frameNumber;
         clientRoots = roots;
     }
 
     /** It must be called before the reply is sent, and before the collector next runs. */
-    public void endFrame() {
+    public void endRequests() {
         addShownToRoots();
     }
 
@@ -88,7 +94,7 @@ public final class Results {
         throw new RequestFailure(Outcome.BUSY);
     }
 
-    /** How many requests at the end of the frame were stopped by {@link #checkRoomToRun}. */
+    /** How many of these requests were stopped by {@link #checkRoomToRun}. */
     public int unrun() {
         return unrun;
     }

@@ -5,6 +5,7 @@ import io.driftwood.node.HostProcess;
 import io.driftwood.node.MemoryAnchors;
 import io.driftwood.node.NodeSettings;
 import io.driftwood.node.ServerNode;
+import io.driftwood.platform.Loop;
 import io.driftwood.platform.MemoryBudget;
 import io.driftwood.raft.Group;
 import io.driftwood.raft.MemberStatus;
@@ -28,6 +29,13 @@ import org.jspecify.annotations.Nullable;
 
 /** A host with a disk, on which a node runs, dies and runs again. */
 public final class Machine {
+    private static final ShardObserver PAYER = new ShardObserver() {
+        @Override
+        public void tookRequest(Loop on, boolean wasRun) {
+            ((SimulatedProcess) on).payForRequest(wasRun);
+        }
+    };
+
     private final Cluster cluster;
     private final SimulatedHost host;
     private final SeededRandom random;
@@ -77,7 +85,7 @@ public final class Machine {
                             how -> cluster.world.after(0, () -> restart(loop, how)),
                             () -> addLoop(loop),
                             cluster.keepsAnchors() ? anchors : AnchorStore.NONE),
-                    isChecked ? witness : ShardObserver.NONE);
+                    isChecked ? witness : PAYER);
         } catch (StorageException e) {
             if (!disk.hasReadErrors()) throw e;
             giveUpStarting(loop);

@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.driftwood.simulator.timing.FloodedCluster.Ended;
 import io.driftwood.simulator.timing.FloodedCluster.Scarcity;
 import io.driftwood.simulator.world.World;
-import io.driftwood.testing.KnownBug;
 import io.driftwood.testing.Slow;
 import java.util.ArrayList;
 import java.util.List;
@@ -86,16 +85,24 @@ class CreditTest {
         for (int seed = 1; seed <= 16; seed++) assertNoQueueStands(3, 10, seed);
     }
 
-    /** The frames that are on their way as calls turn costly were sized for cheap ones, and each runs in one turn. */
+    /** M4. The frames that are on their way as calls turn costly were sized for cheap ones. */
     @Test
-    @KnownBug("costly-frame-deposes-leader")
     void callsThatTurnCostlyInAFloodDeposeNoLeader() {
-        try (var cluster = new FloodedCluster(Scarcity.LOOP, 1, 1, World.MS / 10)) {
+        for (int seed = 1; seed <= 4; seed++) assertNobodyIsDeposed(Scarcity.LOOP, seed, 50);
+    }
+
+    @Test
+    void norDoReadsAndWritesThatTurnFarCostlierStill() {
+        assertNobodyIsDeposed(Scarcity.LOOP_WITH_READS, 1, 150);
+    }
+
+    private static void assertNobodyIsDeposed(Scarcity scarcity, int seed, int timesAsCostly) {
+        try (var cluster = new FloodedCluster(scarcity, 1, seed, World.MS / 10)) {
             cluster.offer(15, 1);
             List<Long> terms = cluster.terms();
-            cluster.makeOneNodesRequestsCostlier(50);
+            cluster.makeOneNodesRequestsCostlier(timesAsCostly);
             cluster.offer(0.4, 3);
-            assertEquals(terms, cluster.terms());
+            assertEquals(terms, cluster.terms(), "seed " + seed);
         }
     }
 
