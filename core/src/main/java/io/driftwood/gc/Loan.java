@@ -10,7 +10,7 @@ final class Loan implements BooleanSupplier, Runnable {
     /** It waits so many steps in a row for the heap, which is some hundreds of microseconds if the thread has nothing else to do. */
     private static final int MAX_WAITS = 8192;
 
-    /** However large its batch, a loan holds no more edges than this, since the loop hands on the remote ones all at once. */
+    /** However large its batch, a loan holds no more edges than this, since the next waits until the loop has handed on the remote ones. */
     private static final int MAX_EDGES = 5 << 15;
 
     /** What the wavefront took before it was lent. */

@@ -26,6 +26,7 @@ final class CollectorInbox {
 
     private final Loop loop;
     private final TurnBudget turn;
+    private final TurnBudget.Claimant claimant;
     private final LeaderCollector collector;
     private final Account account;
     private final ArrayDeque<Frame> waiting = new ArrayDeque<>();
@@ -34,6 +35,7 @@ final class CollectorInbox {
     CollectorInbox(LeaderCollector collector, ShardContext context) {
         this.loop = context.loop();
         this.turn = context.turn();
+        this.claimant = turn.newClaimant();
         this.collector = collector;
         this.account = context.budget().open(Use.PROPOSALS);
     }
@@ -51,10 +53,10 @@ final class CollectorInbox {
         waiting.add(new Frame(Arrays.copyOfRange(body.array(), body.position(), end), taker));
     }
 
-    /** Takes at least one frame if any is waiting, and returns whether it did. */
+    /** Takes the frames that the turn has room for, and returns whether any was waiting. */
     boolean slice() {
         if (waiting.isEmpty()) return false;
-        do {
+        while (!waiting.isEmpty() && claimant.mayGo()) {
             Frame frame = waiting.remove();
             waitingBytes -= OVERHEAD_BYTES + frame.body.length;
             account.giveBack(OVERHEAD_BYTES + frame.body.length);
@@ -63,7 +65,7 @@ final class CollectorInbox {
             } catch (MalformedException e) {
                 // It is too late to close the sender's connection. The frame is dropped.
             }
-        } while (!waiting.isEmpty() && turn.hasRoom());
+        }
         return true;
     }
 

@@ -37,7 +37,9 @@ class TracerTest implements Loop, Tracer.Policy {
             new GcCounters(turn));
     private long skippedRoots;
     private int rootWords = 1;
-    private int mostHandedOn;
+    private int handedOn;
+    private long edgeNs;
+    private long nowNs;
 
     TracerTest() {
         for (int slot = 0; slot < 128; slot++) heap.create();
@@ -96,6 +98,18 @@ class TracerTest implements Loop, Tracer.Policy {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void theLargestLoanHandsOnNoMoreAtOnceThanASmallerOne(boolean isShutOut) {
+        int mostHandedOn = mostInOneTurn(isShutOut);
+        assertTrue(mostHandedOn > 0 && mostHandedOn < 170_000, () -> mostHandedOn + " edges");
+    }
+
+    @Test
+    void andNoMoreThanTheTurnHasTimeFor() {
+        edgeNs = 100;
+        int mostHandedOn = mostInOneTurn(false);
+        assertTrue(mostHandedOn < 12_000, () -> mostHandedOn + " edges");
+    }
+
+    private int mostInOneTurn(boolean isShutOut) {
         rootWords = 1024;
         Writer image = new Writer().i64(ObjectLayout.header(0, 8, 0, 0));
         for (int field = 0; field < 8; field++) image.i64(Refs.of(2, field, 1));
@@ -103,13 +117,17 @@ class TracerTest implements Loop, Tracer.Policy {
             heap.fill(Refs.slot(heap.create()), image.array(), 0, image.length());
         tracer.begin(null, (_, count) -> count);
         tracer.lendBatchesOf(1 << 17);
+        int most = 0;
         while (tracer.hasGrey()) {
-            tracer.scan(1000);
+            int before = handedOn;
+            if (!tracer.isLent()) tracer.scan(1000);
             if (isShutOut) heap.gate.close();
             while (!loans.isEmpty()) loans.remove().run();
             tracer.takeBack();
+            most = Math.max(most, handedOn - before);
         }
-        assertTrue(mostHandedOn > 0 && mostHandedOn < 170_000, () -> mostHandedOn + " edges");
+        assertEquals(8 * (64 * rootWords - 128), handedOn);
+        return most;
     }
 
     @Override
@@ -128,8 +146,9 @@ class TracerTest implements Loop, Tracer.Policy {
     }
 
     @Override
-    public void remote(long[] refs, int count) {
-        mostHandedOn = Math.max(mostHandedOn, count);
+    public void remote(long[] refs, int from, int to) {
+        handedOn += to - from;
+        nowNs += edgeNs * (to - from);
     }
 
     @Override
@@ -142,7 +161,7 @@ class TracerTest implements Loop, Tracer.Policy {
 
     @Override
     public long nanoTime() {
-        return 0;
+        return nowNs;
     }
 
     @Override

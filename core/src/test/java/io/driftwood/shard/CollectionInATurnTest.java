@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -90,6 +91,33 @@ class CollectionInATurnTest {
 
     @Test
     void anEntryOfTheCollectorsRecordsIsAppliedOverManyTurns() {
+        byte[] entry = entryOfManyRecords();
+        Shard copy = rig.newMember();
+        copy.startLeading();
+        rig.clockStepNs = MS / 10;
+        assertFalse(copy.applyUntil(Reader.of(entry), rig.nowNs + MINUTE_NS));
+        assertTrue(copy.stats().longestSliceNs() < 2 * MS);
+        copy.stopLeading();
+        assertTrue(copy.applyUntil(Reader.of(entry), rig.nowNs + MINUTE_NS));
+        assertEquals(rig.leader.digest(), copy.digest());
+        copy.close();
+    }
+
+    @Test
+    void theLeadersOfOneLoopShareATurnForTheirRecords() {
+        byte[] entry = entryOfManyRecords();
+        List<Shard> leaders = Stream.generate(rig::newMember).limit(61).toList();
+        leaders.forEach(Shard::startLeading);
+        rig.clockStepNs = MS / 10;
+        for (int turn = 0; turn < 5; turn++) {
+            for (Shard leader : leaders) assertFalse(leader.applyUntil(Reader.of(entry), rig.nowNs + MINUTE_NS));
+            rig.context.turn().endTurn(rig.nowNs, false);
+        }
+        assertTrue(rig.leader.stats().longestSliceNs() < 3 * MS);
+        leaders.forEach(Shard::close);
+    }
+
+    private byte[] entryOfManyRecords() {
         List<byte[]> entries = new ArrayList<>();
         rig.leaderObserver = new ShardObserver() {
             @Override
@@ -101,16 +129,7 @@ class CollectionInATurnTest {
             rig.leader.gcCommandHandler().command(new GcCommand.Open(new ExpiredPrograms(i, new int[0])), _ -> {});
         rig.settle();
 
-        Shard copy = rig.newMember();
-        copy.startLeading();
-        rig.clockStepNs = MS / 10;
-        byte[] entry = entries.getFirst();
-        assertFalse(copy.applyUntil(Reader.of(entry), rig.nowNs + MINUTE_NS));
-        assertTrue(copy.stats().longestSliceNs() < 2 * MS);
-        copy.stopLeading();
-        assertTrue(copy.applyUntil(Reader.of(entry), rig.nowNs + MINUTE_NS));
-        assertEquals(rig.leader.digest(), copy.digest());
-        copy.close();
+        return entries.getFirst();
     }
 
     @Test

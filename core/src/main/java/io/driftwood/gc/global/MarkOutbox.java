@@ -5,6 +5,7 @@ import static io.driftwood.wire.Invariants.check;
 import io.driftwood.gc.GcContext;
 import io.driftwood.gc.GcCounters;
 import io.driftwood.platform.Link;
+import io.driftwood.platform.Loop;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Routes;
 import io.driftwood.wire.Writer;
@@ -66,6 +67,10 @@ final class MarkOutbox {
 
     private static final long DEFERRED_BATCH_GAP_NS = 100_000;
 
+    /** Until it is compiled, packing a window of batches takes several milliseconds. */
+    private static final long MAX_SENDING_NS = 300_000;
+
+    private final Loop loop;
     private final int source;
     private final long cycle;
     private final Routes routes;
@@ -156,6 +161,7 @@ final class MarkOutbox {
             ArrayDeque<Writer> spareFrames,
             long nowNs) {
         this.spareFrames = spareFrames;
+        this.loop = context.loop();
         this.source = source;
         this.cycle = cycle;
         // Random, so that an acknowledgement meant for another outbox matches nothing.
@@ -260,7 +266,7 @@ final class MarkOutbox {
             if (!batch.isDeferred) batchesInFlight--;
             check(unacknowledged >= 0 && batchesInFlight >= 0, "G5: a batch is acknowledged once");
             noteIfFilled(to);
-            sendFullBatches(nowNs);
+            sendFullBatch(nowNs);
             if (!to.unsent.isEmpty()) enqueue(to);
             return true;
         }
@@ -272,7 +278,8 @@ final class MarkOutbox {
      * @return how soon to be called again even if nothing happens
      */
     long send(boolean drained, long nowNs) {
-        sendFullBatches(nowNs);
+        long untilNs = loop.nanoTime() + MAX_SENDING_NS;
+        while (sendFullBatch(nowNs)) if (loop.nanoTime() - untilNs > 0) return 0;
         if (nowNs - nextResendCheckNs >= 0) resendOverdue(nowNs);
         shortBatchesPaidToNs = Math.max(shortBatchesPaidToNs - nowNs, -SHORT_BATCH_BURST * SHORT_BATCH_GAP_NS) + nowNs;
         while ((drained || isFlushing()) && hasPlaceIn(SHORT_BATCH_WINDOW) && !waiting.isEmpty()) {
@@ -283,17 +290,22 @@ final class MarkOutbox {
             if (to.unsent.isEmpty() || to.inFlight.size() > 1) continue;
             boolean defers = routes.savesPackets() && unacknowledgedBatches >= MIN_WAITING_TO_DEFER;
             shortBatchesPaidToNs += sendFirst(to, defers, nowNs) ? DEFERRED_BATCH_GAP_NS : SHORT_BATCH_GAP_NS;
+            if (loop.nanoTime() - untilNs > 0) return 0;
         }
         return resendNs / 2;
     }
 
-    private void sendFullBatches(long nowNs) {
+    /** Returns whether it found one that could go. */
+    private boolean sendFullBatch(long nowNs) {
         while (hasPlaceIn(WINDOW) && !filled.isEmpty()) {
             Destination to = filled.remove();
             to.isFilled = false;
-            if (canSendFull(to)) sendFirst(to, false, nowNs);
+            if (!canSendFull(to)) continue;
+            sendFirst(to, false, nowNs);
             noteIfFilled(to);
+            return true;
         }
+        return false;
     }
 
     private boolean hasPlaceIn(int window) {

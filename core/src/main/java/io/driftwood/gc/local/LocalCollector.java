@@ -285,7 +285,7 @@ public final class LocalCollector implements Tracer.Policy {
     }
 
     @Override
-    public void remote(long[] refs, int count) {}
+    public void remote(long[] refs, int from, int to) {}
 
     private boolean proposeFrees(int budget, long nowNs) {
         if (!batcher.seek()) {

@@ -31,9 +31,11 @@ class MarkOutboxTest implements Link {
 
     private final Routes routes = new Routes(_ -> this);
     private final List<Frame> sent = new ArrayList<>();
+    private final SteppedLoop loop = new SteppedLoop(1);
     private final MarkOutbox outbox;
     private int slots;
     private long nowNs;
+    private long sendingNs;
 
     private record Frame(int shard, int bytes, ShardMarkMessage marks) {}
 
@@ -43,8 +45,23 @@ class MarkOutboxTest implements Link {
                 IntStream.rangeClosed(1, SHARDS).mapToObj(id -> new ClusterMap.ShardEntry(id, nodes, true, 1 << 30));
         routes.update(new ClusterMap(1, 1, List.of(new ClusterMap.NodeEntry(1, "a", "a")), nodes, shards.toList(), 1)
                 .withProtocol(12));
-        var context = new GcContext(new SteppedLoop(1), routes, CollectorSettings.DEFAULT, new TurnBudget());
+        var context = new GcContext(loop, routes, CollectorSettings.DEFAULT, new TurnBudget());
         outbox = new MarkOutbox(1, 1, context, new GcCounters(context.turn()), new ArrayDeque<>(), 0);
+    }
+
+    @Test
+    void batchesThatAreSlowToSendGoOverSeveralTurns() {
+        sendingNs = MS / 4;
+        for (int shard = 2; shard < 10; shard++) add(shard, 2 * 1024 + 1);
+        assertEquals(0, outbox.send(true, nowNs));
+        assertEquals(2, sent.size());
+        acknowledge(sent.getFirst());
+        assertEquals(3, sent.size());
+        while (!outbox.isEmpty() && nowNs < 100 * MS) {
+            take().forEach(this::acknowledge);
+            run(1);
+        }
+        assertTrue(outbox.isEmpty());
     }
 
     @Test
@@ -162,6 +179,7 @@ class MarkOutboxTest implements Link {
         Reader frame = new Reader().wrap(bytes, offset, length);
         MessageType type = MessageType.read(frame);
         int shard = frame.u16();
+        loop.run(sendingNs, () -> {});
         return sent.add(new Frame(shard, length, new ShardMarkMessage().read(type, shard, frame)));
     }
 
