@@ -191,15 +191,31 @@ final class ShardState implements RootProvider {
     }
 
     void forEachTransitPin(LongConsumer pin) {
-        forEachTransitPin(pin, null);
+        walkTransitPins(pin, null).finish();
+    }
+
+    /** The order is that of the replicated queues that they join. */
+    @Override
+    public TransitWalk walkTransitPins(LongConsumer pin, @Nullable Consumer<LongBuffer> unread) {
+        forEachMigrationsPin(pin);
+        TransitWalk posted = outbox.walkPins(pin);
+        TransitWalk prepared = walkPrepared(pin, unread);
+        return () -> posted.step() || prepared.step();
     }
 
     @Override
-    public void forEachTransitPin(LongConsumer pin, @Nullable Consumer<LongBuffer> unread) {
+    public void forEachUnexportedTransitPin(LongConsumer pin, Consumer<LongBuffer> unread) {
+        forEachMigrationsPin(pin);
+        walkPrepared(pin, unread).finish();
+    }
+
+    private void forEachMigrationsPin(LongConsumer pin) {
         outgoing.forEachPin(pin);
         incoming.forEachPin(pin);
-        outbox.forEachPin(pin);
-        participant.forEachPin(pin, protocol >= 10 ? unread : null);
+    }
+
+    private TransitWalk walkPrepared(LongConsumer pin, @Nullable Consumer<LongBuffer> unread) {
+        return participant.walkPins(pin, protocol >= 10 ? unread : null);
     }
 
     @Override

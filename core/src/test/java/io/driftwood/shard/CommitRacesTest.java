@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.gc.CollectorSettings;
+import io.driftwood.gc.ExpiredPrograms;
 import io.driftwood.gc.GcCommand;
 import io.driftwood.wire.CommitWriter;
 import io.driftwood.wire.Limit;
@@ -25,7 +26,9 @@ import io.driftwood.wire.message.DeliveryKind;
 import io.driftwood.wire.message.InquireMessage;
 import io.driftwood.wire.message.MessageBody;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -123,6 +126,27 @@ class CommitRacesTest {
         assertEquals(0, rig.leader.undeliveredBytes());
         rig.trace(1);
         assertTrue(rig.acknowledgeMarks().contains(Rig.REMOTE));
+    }
+
+    /** The follower takes them all at once, and the rig compares the two. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void x3TraceTakesAFullOutboxOverSeveralTurns(boolean isDeposed) {
+        int posted = fillOutbox(OTHER_SHARD);
+        rig.barrierOn(1);
+        Set<Long> queued = new HashSet<>();
+        Shard first = rig.leader;
+        rig.betweenPieces = () -> {
+            queued.add(first.state().collector.remoteCuts());
+            if (queued.size() == 2 && isDeposed) rig.failOver();
+            assertFalse(first.state().collector.hasAllReports());
+            if (queued.size() == 2) rig.betweenPieces = () -> {};
+        };
+        rig.leader.gcCommandHandler().command(new GcCommand.Trace(1, ExpiredPrograms.NONE), _ -> {});
+        rig.settle();
+        assertEquals(2, queued.size());
+        assertTrue(queued.stream().allMatch(cuts -> cuts < posted), queued::toString);
+        assertEquals(posted, Set.copyOf(rig.acknowledgeMarks()).size());
     }
 
     @Test

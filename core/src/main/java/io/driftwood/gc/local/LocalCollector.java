@@ -42,7 +42,7 @@ public final class LocalCollector implements Tracer.Policy {
     /** A global sweep takes the same garbage, so the rest begins anew after each, up to this many times its length. */
     private static final int MAX_RESTS = 4;
 
-    /** Two of the widest objects, and a full outbox. */
+    /** Two and a half of the widest objects. */
     private static final int MAX_POSTPONED = 5 << 17;
 
     private static final int MAX_BATCH_WORK = 256;
@@ -240,7 +240,7 @@ public final class LocalCollector implements Tracer.Policy {
         batcher.begin(heap.words());
         for (ClientRootSet client : clients.values()) if (client.beginShading()) unshaded.add(client);
         preparedRefs = 0;
-        roots.forEachTransitPin(shade, this::shadeAllLater);
+        roots.forEachUnexportedTransitPin(shade, this::shadeAllLater);
         return true;
     }
 

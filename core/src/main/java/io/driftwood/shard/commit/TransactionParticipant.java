@@ -1,5 +1,6 @@
 package io.driftwood.shard.commit;
 
+import io.driftwood.gc.RootProvider.TransitWalk;
 import io.driftwood.gc.shard.ShardCollector;
 import io.driftwood.heap.Heap;
 import io.driftwood.shard.access.LockTable;
@@ -13,6 +14,7 @@ import io.driftwood.wire.TransactionId;
 import io.driftwood.wire.message.DeliverMessage;
 import io.driftwood.wire.message.DeliveryKind;
 import java.nio.LongBuffer;
+import java.util.Iterator;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -62,12 +64,17 @@ public final class TransactionParticipant {
      * <p>These pins need no barrier when they go. Each trace takes all that there are at its first instant, and nobody can read one.
      * Those that come later are a program's stores, which neither trace has to see.
      */
-    public void forEachPin(LongConsumer pin, @Nullable Consumer<LongBuffer> unread) {
-        for (LockTable.Prepared prepared : locks.prepared()) writer.forEachRef(prepared.effects, pin, unread);
+    public TransitWalk walkPins(LongConsumer pin, @Nullable Consumer<LongBuffer> unread) {
+        Iterator<LockTable.Prepared> rest = locks.prepared().iterator();
+        return () -> {
+            if (!rest.hasNext()) return false;
+            writer.forEachRef(rest.next().effects, pin, unread);
+            return true;
+        };
     }
 
     public void forEachPin(LongConsumer pin) {
-        forEachPin(pin, null);
+        walkPins(pin, null).finish();
     }
 
     /** Takes the body of a DELIVER frame, which was checked before it was logged. */

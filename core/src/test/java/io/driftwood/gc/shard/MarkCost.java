@@ -270,7 +270,12 @@ final class MarkCost {
         }
 
         @Override
-        public void forEachTransitPin(LongConsumer pin, Consumer<LongBuffer> unread) {}
+        public TransitWalk walkTransitPins(LongConsumer pin, Consumer<LongBuffer> unread) {
+            return () -> false;
+        }
+
+        @Override
+        public void forEachUnexportedTransitPin(LongConsumer pin, Consumer<LongBuffer> unread) {}
 
         @Override
         public PinWalk walkPins() {
