@@ -407,7 +407,7 @@ final class RequestHandler {
         if (session == null && !hasRoomForSession()) return;
         long flood = floodIn(client, body);
         // G9. A program that cuts references faster than their marks are answered would have every cycle given up.
-        if ((flood > 0 && !collector.admitsCuts(flood)) || !propose(id, client, body)) return;
+        if ((flood > 0 && !admitsCuts(flood)) || !propose(id, client, body)) return;
         client.lastProposed = number;
         if (flood > 0) collector.expectCuts(flood);
     }
@@ -425,14 +425,18 @@ final class RequestHandler {
         if (!collector.isBarrierOn()) return 0;
         if (client.floodedInCycle != state.collector.cycle()) {
             if (body.remaining() < LARGE_WRITE_BYTES) return 0;
-            if (collector.admitsCuts(body.remaining() / Long.BYTES)) return body.remaining() / Long.BYTES;
+            if (admitsCuts(body.remaining() / Long.BYTES)) return body.remaining() / Long.BYTES;
         }
         long cuts = CutEstimate.of(requestsOf(body, WriteMessage.HEAD_BYTES), state.heap);
         return cuts < FLOOD_CUTS ? 0 : cuts;
     }
 
+    private boolean admitsCuts(long cuts) {
+        return collector.admitsCuts(cuts, state.locks.wideCuts());
+    }
+
     private boolean isAheadOfMarks(ClientConnection client) {
-        return client.floodedInCycle == state.collector.cycle() && !collector.admitsCuts(ObjectLayout.MAX_REFS);
+        return client.floodedInCycle == state.collector.cycle() && !admitsCuts(ObjectLayout.MAX_REFS);
     }
 
     private boolean propose(long id, ClientConnection client, Reader body) {
@@ -516,7 +520,7 @@ final class RequestHandler {
         return collector.clientRoots(id);
     }
 
-    /** A frame of so many requests and bytes has been applied, and has added so many references to the remote SATB queue. */
+    /** A frame of so many requests and bytes has been applied, and has added so many references to the remote SATB queue, or prepared to. */
     void wrote(long id, int count, int bytes, long remoteCuts) {
         requests += count;
         collector.noteChange();

@@ -23,6 +23,7 @@ final class WriteApplier {
 
     private int unrunBytes;
     private long cutsBefore;
+    private long preparedCutsBefore;
 
     WriteApplier(ShardState state, Interpreter interpreter) {
         this.state = state;
@@ -62,7 +63,9 @@ final class WriteApplier {
             if (handler != null) handler.stoppedApplying(id);
             return;
         }
-        if (handler != null) handler.wrote(id, running.count, bytes, state.collector.remoteCuts() - cutsBefore);
+        long cuts =
+                state.collector.remoteCuts() - cutsBefore + Math.max(0, state.locks.wideCuts() - preparedCutsBefore);
+        if (handler != null) handler.wrote(id, running.count, bytes, cuts);
         sessions.endReply(session, running.number, running.unrun, replyTo);
         if (state.mutator.isReadOnly()) sessions.keepOnlyRefusals(session);
     }
@@ -73,6 +76,7 @@ final class WriteApplier {
         long heldBytes = session.replies.bytes();
         bytes = requestBytes;
         cutsBefore = state.collector.remoteCuts();
+        preparedCutsBefore = state.locks.wideCuts();
         running.begin(program, FrameKind.WRITE, write.number(), sessions.beginReply(write.number()))
                 .within(sessions.quota.roomBytes(heldBytes), sessions.quota.refusal(heldBytes));
         interpreter.beginWrite(running, token, session);

@@ -11,7 +11,9 @@ import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
+import io.driftwood.wire.TransactionId;
 import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.DeliveryKind;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -147,6 +149,43 @@ class FloodedSatbQueueTest {
         assertEquals(
                 1,
                 writers.stream().filter(writer -> !writer.link.frames.isEmpty()).count());
+    }
+
+    /** Each prepare is small, and cuts nothing. The decisions come together, and can't be held back. */
+    @Test
+    void soDoThoseThatArePrepared() {
+        List<Client> owners = clients(WRITES_WITH_ROOM + 2);
+        Client emptier = owners.getLast();
+        rig.barrierOn(1);
+        for (Client writer : owners.subList(0, WRITES_WITH_ROOM - 1)) assertTrue(writer.replaceAll());
+        int prepared = 0;
+        for (Client owner : owners.subList(WRITES_WITH_ROOM - 1, owners.size())) {
+            Writer prepare = CommitRequests.prepare(1 + prepared).code(Op.SET_IMAGE);
+            if (emptier.send(prepare.i64(owner.object).i64(ObjectLayout.header(0, 0, 0, 0)))) prepared++;
+        }
+        assertEquals(prepared, rig.leader.preparedTransactions());
+        for (int number = 1; number <= prepared; number++) {
+            Writer decision = CommitRequests.delivery(DeliveryKind.COMMIT);
+            new TransactionId(emptier.program, number).write(decision);
+            rig.fromOtherShard(MessageType.DELIVER, decision);
+        }
+        assertEquals(0, rig.leader.preparedTransactions());
+        assertEquals(Phase.BARRIER_ON, rig.poll().phase());
+        assertEquals(1, prepared);
+    }
+
+    @Test
+    void aSilentHomeHoldsNoWriteForLong() {
+        List<Client> owners = clients(WRITES_WITH_ROOM);
+        Client writer = new Client();
+        rig.barrierOn(1);
+        for (Client owner : owners) {
+            Writer prepare = CommitRequests.prepare(1).code(Op.SET_IMAGE).i64(owner.object);
+            assertTrue(owner.send(prepare.i64(ObjectLayout.header(0, 0, 0, 0))));
+        }
+        assertFalse(writer.replaceAll());
+        rig.nowNs += 1_000_000_000;
+        assertTrue(writer.replaceAll());
     }
 
     @Test

@@ -54,6 +54,9 @@ public final class Effects {
     private final Writer list = new Writer(0);
     private final Writer images = new Writer(0);
 
+    /** G9: the most references that wide objects will lose by these. It only paces writes, so no checkpoint has it. */
+    public long wideCuts;
+
     public void add(Kind kind, long target, int field, long value) {
         list.i64(target).i64(value).i32(field).u8(kind.code);
     }
@@ -79,6 +82,7 @@ public final class Effects {
     }
 
     public void clear() {
+        wideCuts = 0;
         list.reset(MAX_IDLE_BYTES);
         images.reset(MAX_IDLE_BYTES);
     }
@@ -117,6 +121,7 @@ public final class Effects {
     }
 
     void copyFrom(Effects other) {
+        wideCuts = other.wideCuts;
         append(other.list, list.truncate(0));
         append(other.images, images.truncate(0));
     }

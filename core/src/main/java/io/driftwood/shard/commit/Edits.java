@@ -191,6 +191,8 @@ final class Edits {
             if (wantedLocks != null) locks.checkNoAdds(object, LockTable.ALL_LONGS);
             growthBytes += heap.growth(slot, staged.image().length());
             effects.addImage(object, staged.image());
+            int had = ObjectLayout.refs(heap.header(slot));
+            if (had > TableLayout.MAX_ENTRIES + 1) effects.wideCuts += had;
             staged.clear();
         }
         if (wantedLocks != null && isExclusive) {

@@ -77,15 +77,28 @@ class PacketCountTest {
             assertTrue(during.doneMs(100) < 1000, "the longest took " + during.doneMs(100));
             paused.resume();
             timed.run(7 * SECOND);
-            assertSavesPackets(framesForEachReplan(timed));
+            Map<MessageType, Double> frames = new EnumMap<>(framesForEachReplan(timed));
+            assertDefersDeliveries(frames);
+            // Only some fifty reads leave their shard in half a second by now, which is too few for a ratio of twenty.
+            for (int more = 0; more < 3; more++)
+                framesForEachReplan(timed).forEach((type, count) -> frames.merge(type, count, Double::sum));
+            assertReadsGoByConvoy(frames);
         }
     }
 
     private static void assertSavesPackets(Map<MessageType, Double> frames) {
-        // X15: many reads never leave the order's shard. Nearly all of the others go by convoy.
+        assertReadsGoByConvoy(frames);
+        assertDefersDeliveries(frames);
+    }
+
+    /** X15: many reads never leave the order's shard. Nearly all of the others go by convoy. */
+    private static void assertReadsGoByConvoy(Map<MessageType, Double> frames) {
         double convoys = count(frames, MessageType.CONVOY_REPLY);
         double apart = count(frames, MessageType.PASSED_READ) + count(frames, MessageType.IMMUTABLE_READ);
         assertTrue(count(frames, MessageType.CONVOY) > convoys && convoys > 20 * apart, frames.toString());
+    }
+
+    private static void assertDefersDeliveries(Map<MessageType, Double> frames) {
         assertTrue(count(frames, MessageType.DEFERRED) > 2, frames.toString());
         assertTrue(count(frames, MessageType.DELIVER) < 0.01, frames.toString());
         assertTrue(count(frames, MessageType.IMMUTABLE_READ) < 0.01, frames.toString());
