@@ -555,7 +555,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [slow-disk-stays-damaged](slow-disk-stays-damaged.md) | damage is not mended in time on a disk that is far behind its load | no longer shown |
 | [slow-election-after-stop](slow-election-after-stop.md) | a rolling restart on crowded cores failed calls | fixed |
 | [slow-load-no-longer-halved](slow-load-no-longer-halved.md) | a load over a slow link failed where it used to go on in smaller chunks | fixed |
-| [slow-operator-starved](slow-operator-starved.md) | listing the roots makes a farther operator's commands fail | **open** |
+| [slow-operator-starved](slow-operator-starved.md) | listing the roots made a farther operator's commands fail | fixed |
 | [slow-taken-for-overload](slow-taken-for-overload.md) | calls are refused as an overload when a network or a disk has only become slow | fixed |
 | [small-queue-stops-cycles](small-queue-stops-cycles.md) | cycles keep being given up if the barrier's queue is tiny | **open** |
 | [small-shard-fills-a-node](small-shard-fills-a-node.md) | a shard that is sent as entries can fill a node that is nearly out of disk | fixed |

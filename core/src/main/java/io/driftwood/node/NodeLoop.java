@@ -245,7 +245,8 @@ final class NodeLoop implements LoopView {
     /** P2: whether a command for a group that this loop leads may be carried out now. */
     boolean admits(AdminRequest request, int group) {
         Group member = group(group);
-        return member != null && fence.admits(request, node, member.term());
+        return member != null
+                && fence.admits(request, node, member.term(), self.loop().nanoTime());
     }
 
     private void handleShardQuery(AdminRequest request) {

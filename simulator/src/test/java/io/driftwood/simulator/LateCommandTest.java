@@ -14,17 +14,21 @@ import io.driftwood.client.Place;
 import io.driftwood.platform.Link;
 import io.driftwood.simulator.cluster.Machine;
 import io.driftwood.simulator.cluster.Tuning;
+import io.driftwood.simulator.world.FrameInFlight;
 import io.driftwood.simulator.world.SeededRandom;
 import io.driftwood.simulator.world.SimulatedHost;
 import io.driftwood.simulator.world.SimulatedProcess;
-import io.driftwood.testing.KnownBug;
 import io.driftwood.wire.AdminCommand;
+import io.driftwood.wire.CommandStamp;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.RootCommand;
 import io.driftwood.wire.RootsStatus;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,6 +37,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** P2: copies of an operator's command arrive after the next command has been confirmed. */
 class LateCommandTest extends ThreeNodeCase {
     private static final long HOUR_MS = 3_600_000;
+    private static final Duration FAR_DEADLINE = Duration.ofSeconds(10);
 
     private final SimulatedProcess process =
             net.addHost("late operator", Link.Role.OPERATOR).start(new SeededRandom(2));
@@ -91,7 +96,6 @@ class LateCommandTest extends ThreeNodeCase {
     }
 
     @Test
-    @KnownBug("slow-operator-starved")
     void aFarOperatorIsHeardWhileANearOneListsTheRoots() {
         await(heap.setRoot("orders", await(heap.allocate(Place.onShard(1), Draft.of()))));
         SimulatedHost host = net.addHost("far operator", Link.Role.OPERATOR);
@@ -107,8 +111,62 @@ class LateCommandTest extends ThreeNodeCase {
             world.runFor(50 * MS);
             ask(RootCommand.LIST);
             release.run();
+            world.runFor(1); // Or the next stall would catch the same frames, and none would ever arrive.
         }
         assertEquals(1, ask(RootCommand.LIST).protections().size());
+    }
+
+    @Test
+    void andWhileANearOneGivesCommands() {
+        SimulatedHost host = net.addHost("far operator", Link.Role.OPERATOR);
+        host.delayPackets(150 * MS);
+        var call = operatorOn(host).askAsync(AdminCommand.MAINTENANCE, HOUR_MS + " node 4");
+        while (!call.isDone()) {
+            world.runFor(50 * MS);
+            ask(AdminCommand.MAINTENANCE, "0 node 3");
+        }
+        assertTrue(requireNonNull(cluster.map().node(4)).maintenanceMs() > 0);
+    }
+
+    /** The far operator's frames are held from the moment that it is given a turn, just before its time is up. */
+    @Test
+    void aRootThatIsListedAsProtectedAfterAnUnprotectHasFailedStaysSo() {
+        await(heap.setRoot("orders", await(heap.allocate(Place.onShard(1), Draft.of()))));
+        ask(RootCommand.protect("orders", HOUR_MS));
+        SimulatedHost host = net.addHost("far operator", Link.Role.OPERATOR);
+        int shard = cluster.map().rootShard();
+        String leader = requireNonNull(cluster.leaderOf(shard)).host().address();
+        Operator far = operatorOn(host);
+        await(far.askNodeAsync(leader, AdminCommand.NODE_STATUS));
+        var call = far.askNodeAsync(
+                leader,
+                AdminCommand.ROOTS,
+                "" + shard,
+                RootCommand.protect("orders", 0).word());
+        Predicate<FrameInFlight> stamped =
+                frame -> frame.from() == host && frame.type() == MessageType.ASK && isStamped(frame.bytes());
+        Runnable release = net.stall(stamped);
+        world.runFor(FAR_DEADLINE.toNanos() - 50 * MS);
+        ask(RootCommand.LIST);
+        release.run();
+        world.runFor(1);
+        release = net.stall(stamped);
+        assertTrue(world.runUntil(call::isCompletedExceptionally, 5 * SECOND));
+        assertEquals(1, ask(RootCommand.LIST).protections().size());
+        release.run();
+        world.runFor(SECOND);
+        assertEquals(1, ask(RootCommand.LIST).protections().size());
+    }
+
+    private static boolean isStamped(byte[] frame) {
+        return !new String(frame, StandardCharsets.ISO_8859_1).contains(CommandStamp.WANTED.on("roots"));
+    }
+
+    private Operator operatorOn(SimulatedHost host) {
+        SimulatedProcess away = host.start(new SeededRandom(3));
+        var far = Operator.embed(Options.seeds(cluster.seeds()).deadline(FAR_DEADLINE), away, away, away::wake);
+        away.begin(far.actor(), () -> {});
+        return far.operator();
     }
 
     private void ask(AdminCommand command, String arguments) {

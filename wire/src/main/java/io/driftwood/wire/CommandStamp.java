@@ -12,7 +12,11 @@ public record CommandStamp(int node, long term, long number) {
     /** It is always void, and so asks for one. */
     public static final CommandStamp WANTED = new CommandStamp(0, 0, 0);
 
+    /** For so long, other commands wait for a sender that has been offered a stamp {@link #offerWithTurn}. No connection has a longer round trip. */
+    public static final long TURN_NS = 2_000_000_000L;
+
     private static final String OFFER = "again";
+    private static final String TURN = OFFER + "-first";
     private static final Pattern STAMPED = Pattern.compile("[a-z-]+@(\\d{1,9})\\.(\\d{1,18})\\.(\\d{1,18})");
 
     public String on(String word) {
@@ -21,6 +25,15 @@ public record CommandStamp(int node, long term, long number) {
 
     public String offer() {
         return on(OFFER);
+    }
+
+    /** An earlier release takes it for any other offer. */
+    public String offerWithTurn() {
+        return on(TURN);
+    }
+
+    public static boolean givesTurn(String offer) {
+        return offer.startsWith(TURN);
     }
 
     /** Null if the word has none. */

@@ -45,6 +45,11 @@ public final class AdminClient {
         /** A backup's step is not repeated on a link that stays up, until no more than this is left of its time. */
         long repeatAtLeftNs = Long.MAX_VALUE;
 
+        /** P2. Until then no listing makes its stamp void. So it does not fail sooner, or it could take effect after the operator had looked. */
+        long turnEndsNs = Long.MIN_VALUE;
+
+        boolean isOutOfTime;
+
         Question(long id, @Nullable String address, String command, byte[] arguments, Caller<byte[]> caller) {
             this.id = id;
             this.address = address;
@@ -80,7 +85,12 @@ public final class AdminClient {
     private void repeat(Question question, long deadlineNs) {
         if (!open.containsKey(question.id)) return;
         long leftNs = deadlineNs - loop.now();
-        if (leftNs <= 0) {
+        question.isOutOfTime = leftNs <= 0;
+        if (question.isOutOfTime && question.turnEndsNs > loop.now()) {
+            loop.after(question.turnEndsNs - loop.now(), () -> repeat(question, deadlineNs));
+            return;
+        }
+        if (question.isOutOfTime) {
             open.remove(question.id);
             String who = question.address == null ? "the cluster at " + maps : question.address;
             question.caller.failed(CallFailure.refused(who + " did not answer '" + question.command + "' in time"
@@ -140,27 +150,24 @@ public final class AdminClient {
         Link coordinator = routes.toLeader(Refs.DIRECTORY);
         if (coordinator == null) return;
         for (Question question : open.values())
-            if (question.address == null && ++question.redirects <= 3) send(question, coordinator);
+            if (question.address == null && !question.isOutOfTime && ++question.redirects <= 3)
+                send(question, coordinator);
     }
 
     public void answered(Link from, AnswerMessage answer) {
         Question question = open.get(Math.abs(answer.id()));
         if (question == null || (answer.id() < 0 && !maps.seeds().mayLackOurMap(from))) return;
-        String word = answer.ok() || !question.isStamped() ? null : wordAskedFor(question, answer);
-        if (word != null) {
-            send(question, from, word);
+        String refusal = answer.ok() ? "" : new String(answer.bytes(), StandardCharsets.UTF_8);
+        CommandStamp stamp = question.isStamped() ? CommandStamp.offeredBy(refusal) : null;
+        if (stamp != null) {
+            if (question.isOutOfTime) return;
+            if (CommandStamp.givesTurn(refusal)) question.turnEndsNs = loop.now() + CommandStamp.TURN_NS;
+            send(question, from, stamp.on(question.command));
             return;
         }
         open.remove(question.id);
         if (answer.ok()) question.caller.done(answer.bytes());
-        else question.caller.failed(CallFailure.badArgument(new String(answer.bytes(), StandardCharsets.UTF_8)));
-    }
-
-    /** P2: the form in which the node would take the command, or null if its refusal is final. */
-    private static @Nullable String wordAskedFor(Question question, AnswerMessage refusal) {
-        String text = new String(refusal.bytes(), StandardCharsets.UTF_8);
-        CommandStamp stamp = CommandStamp.offeredBy(text);
-        return stamp == null ? null : stamp.on(question.command);
+        else question.caller.failed(CallFailure.badArgument(refusal));
     }
 
     /** The node will not let the client in, so what is asked of that very node fails now. */
