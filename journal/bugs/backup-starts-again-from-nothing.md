@@ -24,3 +24,6 @@ To find the place again by reading through the file needed no new step, but woul
 **Tests.** `BackupBesideRestartsTest`, and `BackupSourcesTest.aSourceThatRestartsCostsOnlyItsOwnShard`. In the simulator's storms half of the backups now read slowly, and none may have a write from after its instant. Three bugs are planted: `backup-resumes-latest-checkpoint`, `kept-cut-becomes-a-spare` and `backup-joins-two-files`.
 
 **Cost.** A source writes a small record three times for each backup or view. If it has died, the backup takes up to half as long again as it did. A backup of a cluster with a shard down fails after 34 s, and not 4.
+
+**A question for several machines.** Does a backup of 400 shards and 20 GiB end beside a load and three restarts, how busy does it keep its link or disk, and does the restored cluster have the same contents?
+Three replicas of that, on the 25 nodes that 400 shards need, don't fit on one machine beside other work. [The run](../../results/large-backup.md) takes 25 machines of two cores, and one of four.
