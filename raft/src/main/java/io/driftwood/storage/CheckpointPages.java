@@ -10,21 +10,20 @@ import java.util.ArrayDeque;
  * fill it. See {@link CheckpointWriter#pages}.
  */
 public final class CheckpointPages {
-    private final Disk disk;
+    private final CheckpointStore store;
     private final int pageBytes;
     private final FileFormat format = new FileFormat();
     private final byte[] header = new byte[CheckpointFile.CHUNK_HEADER_BYTES];
 
     final long salt;
     final ArrayDeque<ByteBuffer> full = new ArrayDeque<>();
-    final ArrayDeque<ByteBuffer> empty = new ArrayDeque<>();
     ByteBuffer open;
     int openBytes = FileFormat.STAMP_BYTES;
     long savedBytes;
     int chunks;
 
     CheckpointPages(CheckpointStore store) {
-        disk = store.disk;
+        this.store = store;
         pageBytes = store.pageBytes;
         salt = store.loop.random().nextLong();
         open = store.takePage();
@@ -48,7 +47,7 @@ public final class CheckpointPages {
         for (int done = 0; done < length; ) {
             if (openBytes == pageBytes) {
                 full.add(open);
-                open = empty.isEmpty() ? disk.allocate(pageBytes) : empty.removeLast();
+                open = store.takePage();
                 openBytes = 0;
             }
             int count = Math.min(length - done, pageBytes - openBytes);

@@ -2,7 +2,8 @@ package io.driftwood.storage;
 
 import io.driftwood.platform.Loop;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.ConcurrentLinkedDeque;
 
 /** What the writers and readers of a node's checkpoints share: the disk, spare files and spare pages. */
 final class CheckpointStore {
@@ -16,7 +17,7 @@ final class CheckpointStore {
     final FilePool files;
     final int pageBytes;
     final Packer packer = new Packer();
-    private final ArrayDeque<ByteBuffer> pages = new ArrayDeque<>();
+    private final Deque<ByteBuffer> pages = new ConcurrentLinkedDeque<>();
 
     CheckpointStore(DiskBudget budget, Loop loop, DiskHealth health, int pageBytes, Quarantine quarantine) {
         this.budget = budget;
@@ -27,8 +28,10 @@ final class CheckpointStore {
         files = new FilePool(disk, loop, "checkpoint-", MeteredDisk.Use.UNFINISHED, SPARE_FILES, quarantine);
     }
 
+    /** A thread that packs a checkpoint may ask too. Only a collection of the Java heap frees a new page, so it must use the spares. */
     ByteBuffer takePage() {
-        return pages.isEmpty() ? disk.allocate(pageBytes) : pages.removeLast().clear();
+        ByteBuffer spare = pages.pollLast();
+        return spare == null ? disk.allocate(pageBytes) : spare.clear();
     }
 
     void giveBack(ByteBuffer page) {

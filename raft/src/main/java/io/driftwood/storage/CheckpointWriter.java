@@ -70,7 +70,6 @@ public final class CheckpointWriter {
     public int write(Packed stored) {
         Invariants.check(state == State.OPEN, "chunks go into an open checkpoint");
         if (failure != null) return 0;
-        expectChunks(stored.storedBytes());
         int bytes = pages.add(stored);
         flush();
         return bytes;
@@ -83,11 +82,6 @@ public final class CheckpointWriter {
     public CheckpointPages pages() {
         isLent = true;
         return pages;
-    }
-
-    /** Has pages ready for about so many more bytes, which spares making new ones. */
-    public void expectChunks(int bytes) {
-        while (pages.empty.size() < (pages.openBytes + bytes) / store.pageBytes) pages.empty.add(store.takePage());
     }
 
     /** Begins to write the pages that are full. */
@@ -107,7 +101,6 @@ public final class CheckpointWriter {
         flush();
         state = State.FINISHING;
         whenFinished = callback;
-        pages.empty.forEach(store::giveBack);
         writePage(pages.open, pages.openBytes, true);
     }
 
@@ -115,10 +108,7 @@ public final class CheckpointWriter {
     public void abandon() {
         if (state == State.CLOSED || state == State.ABANDONING) return;
         // Another thread may be filling them, and must not write into the next checkpoint.
-        if (state == State.OPEN && !isLent) {
-            store.giveBack(pages.open);
-            pages.empty.forEach(store::giveBack);
-        }
+        if (state == State.OPEN && !isLent) store.giveBack(pages.open);
         state = State.ABANDONING;
         settle();
     }

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A well-behaved disk for unit tests: each operation takes effect whole, after a fixed delay. */
 public final class MemoryDisk implements Disk {
+    long allocatedBytes;
     private static final long LATENCY_NS = 200_000;
     private static final byte[] EMPTY = {};
 
@@ -71,6 +72,7 @@ public final class MemoryDisk implements Disk {
 
     @Override
     public ByteBuffer allocate(int bytes) {
+        allocatedBytes += bytes;
         return ByteBuffer.allocate(bytes).order(ByteOrder.LITTLE_ENDIAN);
     }
 

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -26,6 +27,22 @@ import org.junit.jupiter.params.provider.ValueSource;
 class StorageTest {
     private final Rig rig = new Rig();
     private final Storage storage = rig.storage;
+
+    @Test
+    void largeChunksThatAnotherThreadPacksGoIntoSparePages() {
+        rig.append(1, 1);
+        CheckpointWriter writer = storage.group(1).beginCheckpoint(1, 1, new byte[0]);
+        byte[] large = new byte[16 * Rig.TINY.pageBytes()];
+        new SplittableRandom(1).nextBytes(large);
+        long before = rig.disk.allocatedBytes;
+        for (int chunk = 0; chunk < 50; chunk++) {
+            writer.pages().add(new Packer().pack(large, 0, large.length));
+            writer.flush();
+            rig.settle();
+        }
+        long allocated = rig.disk.allocatedBytes - before;
+        assertTrue(allocated < 2L * large.length, allocated + " bytes of new pages");
+    }
 
     @Test
     void groupsShareOneSync() {
