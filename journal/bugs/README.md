@@ -783,3 +783,5 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [finish-upgrade-strands-view-server](finish-upgrade-strands-view-server.md) | an upgrade was finished beside a view server of the earlier release | fixed |
 | [in-place-import-refuses-own-export](in-place-import-refuses-own-export.md) | a large mutable value could not be imported in place | fixed |
 | [python-get-all-mixes-zeros](python-get-all-mixes-zeros.md) | `get_all([-0.0, 0.0])` gave one key the other's value | fixed |
+| [large-objects-pass-process-memory](large-objects-pass-process-memory.md) | checkpoints of large objects took a node past its memory | fixed |
+| [recover-of-gone-zone-never-ends](recover-of-gone-zone-never-ends.md) | a zone that was called gone was never replaced, in a cluster over two thirds full | fixed |

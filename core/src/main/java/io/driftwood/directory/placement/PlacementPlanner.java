@@ -111,7 +111,13 @@ public final class PlacementPlanner {
 
     private static boolean canReplace(PlacementModel model, GroupModel group, NodeModel leaving) {
         Targets targets = new Targets(model, group, leaving);
-        return targets.nodes().anyMatch(targets::hasRoom) || roomFor(model, group, leaving) != null;
+        return targets.nodes().anyMatch(node -> targets.hasRoom(node) && suitsRepair(group, leaving, node))
+                || roomFor(model, group, leaving) != null;
+    }
+
+    /** A zone's worth of stopgaps must leave the rest room to work. */
+    private static boolean suitsRepair(GroupModel group, NodeModel leaving, NodeModel target) {
+        return !isStopgap(group, leaving, target) || target.fill(group.bytes) <= Targets.COMFORTABLE_FILL;
     }
 
     /** The member's own domain, at the largest level at which R15 rules out some node. */
@@ -217,9 +223,8 @@ public final class PlacementPlanner {
         Targets targets = new Targets(model, group, leaving);
         NodeModel target = targets.bestEffort();
         if (target != null && isWorthWaiting(group, leaving, target, targets)) return true;
-        // A zone's worth of such repairs must leave the rest room to work.
         if (target != null && isStopgap(group, leaving, target))
-            target = targets.bestWorthTrying(node -> node.fill(group.bytes) <= Targets.COMFORTABLE_FILL);
+            target = targets.bestWorthTrying(node -> suitsRepair(group, leaving, node));
         if (target == null && leaving.liveness == Liveness.DEAD) target = lastResort(group, leaving);
         if (target == null) return false;
         model.replace(group, leaving, target);
@@ -241,7 +246,7 @@ public final class PlacementPlanner {
 
     /** None is made for a repair that only lasts out an outage. */
     private static @Nullable List<MemberMove> roomFor(PlacementModel model, GroupModel group, NodeModel leaving) {
-        if (group.id == Refs.DIRECTORY || (leaving.liveness == Liveness.DEAD && leaving.zone.isDown())) return null;
+        if (group.id == Refs.DIRECTORY || (mayReturn(leaving) && leaving.zone.isDown())) return null;
         return RoomMaker.moves(model, group, leaving, node -> !isStopgap(group, leaving, node));
     }
 
@@ -262,9 +267,14 @@ public final class PlacementPlanner {
     /** Whether a shard's member would leave a zone that is wholly down, or join another in one. */
     private static boolean isStopgap(GroupModel group, NodeModel leaving, NodeModel target) {
         return group.id != Refs.DIRECTORY
-                && leaving.liveness == Liveness.DEAD
+                && mayReturn(leaving)
                 && target.zone != leaving.zone
                 && (leaving.zone.isDown() || group.membersIn(target.zone) >= group.membersIn(leaving.zone));
+    }
+
+    /** One that has been drained or called gone is replaced for good. */
+    private static boolean mayReturn(NodeModel node) {
+        return node.liveness == Liveness.DEAD && !node.entry.draining();
     }
 
     /**

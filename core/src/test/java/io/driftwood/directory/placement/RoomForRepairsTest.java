@@ -62,6 +62,19 @@ class RoomForRepairsTest {
     }
 
     @Test
+    void aZoneThatIsDownIsReplacedOnlyUpToTwoThirdsAndTheStatusSaysSoUntilItIsCalledGone() {
+        cluster.zones = node -> "z" + node % 4;
+        found(8, 47);
+        cluster.down.put(5, Liveness.DEAD);
+        remove(1, false);
+        assertTrue(cluster.on(1).count() > 0);
+        assertFalse(PlacementPlanner.strandedShards(cluster.map, cluster).isEmpty());
+        cluster.drain(1).drain(5).settle();
+        assertEquals(0, cluster.on(1).count() + cluster.on(5).count());
+        assertEquals(73, fullestPercent());
+    }
+
+    @Test
     void aFullNodeIsReplacedByAnEmptyOneOfItsSize() {
         found(9, 10);
         cluster.on(1).forEach(shard -> cluster.bytes.put(shard.id(), 82 * MB));
