@@ -11,6 +11,8 @@ an ordinary repair, which goes up to 90%.
 
 **Fix.** The replacement of a node that is drained or called gone is no stopgap. The reports use the planner's own limit, so `status` asks for a node while a stopgap has no room.
 
+The first attempt looked only at the map's mark of a drain. Its test passed, and the real case then asked for a node in vain, since `recover --gone` leaves no such mark.
+
 **Test.** `RoomForRepairsTest.aZoneThatIsDownIsReplacedOnlyUpToTwoThirdsAndTheStatusSaysSoUntilItIsCalledGone`.
 
 **Cost.** None.

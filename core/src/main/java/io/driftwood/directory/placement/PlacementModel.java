@@ -40,6 +40,10 @@ final class PlacementModel {
     static final class NodeModel {
         final NodeEntry entry;
         final Liveness liveness;
+
+        /** An operator has drained it or called it gone, so nothing waits for it to come back. */
+        final boolean isGivenUp;
+
         final long incarnation;
         final int loopsForShards;
         final NodeRoom room;
@@ -60,6 +64,7 @@ final class PlacementModel {
             rack = domains.apply(Site.Level.RACK);
             host = domains.apply(Site.Level.HOST);
             liveness = seen.stateOf(entry.id());
+            isGivenUp = entry.draining() || seen.isGone(entry.id());
             incarnation = seen.incarnation(entry.id());
             loopsForShards = seen.loopsForShards(entry.id());
             room = NodeRoom.of(entry, seen);
@@ -354,7 +359,7 @@ final class PlacementModel {
         directory = load(map.directoryGroup());
         for (ShardEntry entry : map.shards()) shards.add(load(entry));
         heapBytes = NodeModel.bytesOf(shards);
-        separation = new Separation(nodes, directory, seen);
+        separation = new Separation(nodes, directory);
     }
 
     private static void noteLabels(NodeModel node, Map<String, String> labelsOfHosts) {

@@ -272,9 +272,8 @@ public final class PlacementPlanner {
                 && (leaving.zone.isDown() || group.membersIn(target.zone) >= group.membersIn(leaving.zone));
     }
 
-    /** One that has been drained or called gone is replaced for good. */
     private static boolean mayReturn(NodeModel node) {
-        return node.liveness == Liveness.DEAD && !node.entry.draining();
+        return node.liveness == Liveness.DEAD && !node.isGivenUp;
     }
 
     /**

@@ -2,7 +2,6 @@ package io.driftwood.directory.placement;
 
 import static io.driftwood.directory.DirectorySettings.REPLICATION_FACTOR;
 
-import io.driftwood.directory.NodeObservations;
 import io.driftwood.directory.NodeObservations.Liveness;
 import io.driftwood.directory.placement.PlacementModel.FailureDomain;
 import io.driftwood.directory.placement.PlacementModel.GroupModel;
@@ -30,9 +29,9 @@ final class Separation {
     /** Those at which the cluster has three domains, from the largest. */
     private final List<Level> levels;
 
-    Separation(List<NodeModel> nodes, GroupModel directory, NodeObservations seen) {
+    Separation(List<NodeModel> nodes, GroupModel directory) {
         counted = nodes.stream()
-                .filter(node -> !node.entry.draining() && !seen.isGone(node.id()))
+                .filter(node -> !node.isGivenUp)
                 .filter(node -> node.liveness != Liveness.DEAD || node.load() > 0 || directory.members.contains(node))
                 .toList();
         levels = Stream.of(Level.values())

@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 /** A cluster that does at once whatever the map says. */
 final class ObedientCluster implements NodeObservations {
     final Map<Integer, Liveness> down = new HashMap<>();
+    final Set<Integer> gone = new HashSet<>();
     final Set<Integer> restarted = new HashSet<>();
     final Map<Integer, Long> bytes = new HashMap<>();
     final Map<Integer, Long> objects = new HashMap<>();
@@ -155,6 +156,11 @@ final class ObedientCluster implements NodeObservations {
     @Override
     public Liveness stateOf(int node) {
         return down.getOrDefault(node, Liveness.UP);
+    }
+
+    @Override
+    public boolean isGone(int node) {
+        return gone.contains(node);
     }
 
     @Override

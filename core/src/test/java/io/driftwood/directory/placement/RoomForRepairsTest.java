@@ -69,7 +69,8 @@ class RoomForRepairsTest {
         remove(1, false);
         assertTrue(cluster.on(1).count() > 0);
         assertFalse(PlacementPlanner.strandedShards(cluster.map, cluster).isEmpty());
-        cluster.drain(1).drain(5).settle();
+        cluster.gone.add(5);
+        cluster.drain(1).settle();
         assertEquals(0, cluster.on(1).count() + cluster.on(5).count());
         assertEquals(73, fullestPercent());
     }
