@@ -52,8 +52,10 @@ A seed gives another run once any schedule changes, so replay it at the commit t
   - **Fixed.**
 - **Rival `putAll`s in scopes queue for seconds on a small map with an index,** since they are then transactions. At `fe94e544` five took 2.2 to 2.8 s beside a build and a failed node, and one [ran out of time](../results/outside.md). Only the record was read.
   - **No bug.** Each key is a transaction, and a loser may be refused (guarantee 17). In one run, 50 keys took 51 ms alone and 491 among five. With 500 keys, 5 of 20 calls ran out of time. The index always had as many entries as the map.
-- **Torture's `new-credentials` still restarts every node after each step,** so only `CredentialChangeTest` changes them on real processes with no restart.
-  - **Not traced.** Calls failed while credentials changed in seeds 470205 and 9505, and no cause is known.
+- **Calls failed while credentials changed** in seeds 9314, 470205 and 9505, when torture's `new-credentials` still restarted every node after each step.
+  - **Not [second-thread-shows-old-credentials](bugs/second-thread-shows-old-credentials.md).** That takes threads which share idle `Options`, and fails a connect. Torture makes new ones for each connect, and these were calls of running programs.
+  - **One cause is found and fixed:** [withdrawal-deposes-every-leader](bugs/withdrawal-deposes-every-leader.md). The scenario now restarts nothing, and showed it at once. It may not be those seeds' cause, since their restarts had renewed the connections, and their records are gone. Two of them were on crowded cores, where seed 470205 at its usual load fails thousands of calls before any file has changed.
+  - **Not yet run** on quiet cores.
 
 ## From the last outside check, and from reading the changed tests
 

@@ -785,3 +785,6 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [python-get-all-mixes-zeros](python-get-all-mixes-zeros.md) | `get_all([-0.0, 0.0])` gave one key the other's value | fixed |
 | [large-objects-pass-process-memory](large-objects-pass-process-memory.md) | checkpoints of large objects took a node past its memory | fixed |
 | [recover-of-gone-zone-never-ends](recover-of-gone-zone-never-ends.md) | a zone that was called gone was never replaced, in a cluster over two thirds full | fixed |
+| [short-cluster-lease-expires-all](short-cluster-lease-expires-all.md) | with a lease of under half a second, programs expired just after they had joined | fixed |
+| [watch-waits-out-a-rejoin](watch-waits-out-a-rejoin.md) | `next` waited a whole deadline for a rejoin, whatever its timeout | fixed |
+| [withdrawal-deposes-every-leader](withdrawal-deposes-every-leader.md) | withdrawing the old authority closed all connections between nodes at once | fixed |

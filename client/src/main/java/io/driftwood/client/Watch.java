@@ -95,7 +95,7 @@ public final class Watch<T extends @Nullable Object> implements AutoCloseable {
         long endNs = System.nanoTime() + Options.nanos(timeout);
         do {
             awaitReason(endNs - System.nanoTime());
-            Run<T> run = read();
+            Run<T> run = read(endNs - System.nanoTime());
             if (run != null && accept(run.reading, run.tx)) return run.reading.value;
         } while (System.nanoTime() - endNs < 0);
         throw new TimeoutException("no change was seen in " + timeout);
@@ -122,8 +122,8 @@ public final class Watch<T extends @Nullable Object> implements AutoCloseable {
     }
 
     /** Null if it must be tried again later. */
-    private @Nullable Run<T> read() {
-        Membership.Joined program = membership.usable(timeoutNs);
+    private @Nullable Run<T> read(long waitNs) {
+        Membership.Joined program = membership.usable(Math.min(timeoutNs, waitNs));
         HandleOwner owner = HandleOwner.scoped(program.engine());
         try {
             return new Scope(owner, timeoutNs).transact(tx -> {

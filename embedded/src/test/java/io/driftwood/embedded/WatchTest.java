@@ -6,12 +6,14 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.client.BadArgumentException;
 import io.driftwood.client.ClosedException;
 import io.driftwood.client.Driftwood;
 import io.driftwood.client.ExpiredException;
+import io.driftwood.client.HeldLoop;
 import io.driftwood.client.Operator;
 import io.driftwood.client.Place;
 import io.driftwood.client.Watch;
@@ -67,6 +69,22 @@ class WatchTest {
     @AfterEach
     void disconnect() {
         heap.close();
+    }
+
+    @Test
+    void theWaitForARejoinCountsAgainstItsTimeout(EmbeddedCluster cluster) {
+        try (Driftwood heap = Driftwood.connect(cluster.options().deadline(PATIENCE));
+                Watch<Boolean> watch = heap.watch(tx -> tx.getRoot("none") == null)) {
+            cluster.nodes().forEach(EmbeddedNode::pause);
+            try {
+                var call = HeldLoop.callThatThrows(heap, new OutOfMemoryError("Java heap space"));
+                assertThrows(ExecutionException.class, call::get);
+                assertTimeoutPreemptively(
+                        PATIENCE.dividedBy(3), () -> assertThrows(TimeoutException.class, () -> watch.next(MOMENT)));
+            } finally {
+                cluster.nodes().forEach(EmbeddedNode::resume);
+            }
+        }
     }
 
     @Test

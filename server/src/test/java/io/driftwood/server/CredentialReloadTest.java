@@ -155,6 +155,23 @@ class CredentialReloadTest {
     }
 
     @Test
+    void nodesMakeTheirConnectionsAgainBeforeTheOldAuthorityIsWithdrawn() throws Exception {
+        Files.writeString(inUse.resolve("node/ca.pem"), fresh("node/ca.pem"), APPEND);
+        Files.writeString(fresh.resolve("node/ca.pem"), Files.readString(inUse.resolve("node/ca.pem")));
+        Credentials ofPeer = Credentials.ofNode(fresh.resolve("node"));
+        try (var peer = EventLoop.forClient("peer", Link.Role.NODE, ofPeer)) {
+            peer.start(() -> new Peer((_, _) -> {}));
+            Link first = callFrom(peer);
+            for (String file : new String[] {"node/node.pem", "node/node.key"})
+                Files.writeString(inUse.resolve(file), fresh(file));
+            await(() -> !isOpen(first));
+            Link second = callFrom(peer);
+            Thread.sleep(11_000);
+            assertTrue(isOpen(second));
+        }
+    }
+
+    @Test
     void aCertificateThatIsWithdrawnBetweenTheHandshakeAndTheHelloAdmitsNobody() throws Exception {
         Path files = inUse.resolve("node");
         var tls = (JdkSslContext) SslContextBuilder.forClient()

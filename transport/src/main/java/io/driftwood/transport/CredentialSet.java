@@ -24,6 +24,7 @@ import java.util.Objects;
 import java.util.Set;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
+import javax.security.auth.x500.X500Principal;
 import org.jspecify.annotations.Nullable;
 
 /** One party's {@link Credentials} as they were at one moment. */
@@ -178,6 +179,16 @@ record CredentialSet(
                 .filter(authority -> Pem.isBehind(authority, chain))
                 .allMatch(authority -> authorities.stream()
                         .anyMatch(kept -> kept.getPublicKey().equals(authority.getPublicKey())));
+    }
+
+    /** Whether a node's certificate is from another authority than its earlier one. */
+    boolean hasOtherIssuerThan(List<X509Certificate> earlier) {
+        if (ownChain.isEmpty() || earlier.isEmpty() || ownChain == earlier) return false;
+        return !issuerOf(ownChain).equals(issuerOf(earlier));
+    }
+
+    private static X500Principal issuerOf(List<X509Certificate> chain) {
+        return chain.get(chain.size() - 1).getIssuerX500Principal();
     }
 
     private static SslContextBuilder client(String authorityPem) throws CertificateException {

@@ -23,6 +23,7 @@ import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLHandshakeException;
@@ -49,6 +50,8 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements FrameD
     /** For TLS handshakes, for a patient dial, and for the side that accepted, which closes only to free memory. */
     private static final int LONG_PATIENCE_SWEEPS = 40;
 
+    private static final int RENEWAL_SWEEPS = 40;
+
     /** More than this would seldom fit in the socket. */
     private static final int MAX_LENT_BYTES = 512 << 10;
 
@@ -69,6 +72,10 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements FrameD
     /** Those that TLS was set up with, or later ones that have been found to admit its peer too. */
     private CredentialSet credentials;
 
+    /** What this side has shown. */
+    private final List<X509Certificate> ownChain;
+
+    private int sweepsToRenewal = ThreadLocalRandom.current().nextInt(RENEWAL_SWEEPS);
     private @Nullable SocketLink link;
     private @Nullable LentWrite lentWrite;
     private boolean closed;
@@ -93,6 +100,7 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements FrameD
 
     TcpConnection(Sockets sockets, Channel channel, DialedLink.@Nullable Attempt dialer, CredentialSet credentials) {
         this.credentials = credentials;
+        ownChain = credentials.ownChain();
         this.sockets = sockets;
         this.context = sockets.context;
         this.channel = channel;
@@ -393,6 +401,7 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements FrameD
             context.deferred.add(this::close);
             return;
         }
+        if (isToBeRenewed() && sweepsToRenewal-- == 0) context.deferred.add(this::close);
         if (link != null) {
             link.sendBuffer.setUnwrittenBytes(unwrittenBytes());
             if (link.sendBuffer.isStalled()) {
@@ -406,6 +415,16 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements FrameD
         if (condemned || !isSilent()) return;
         condemned = true;
         context.deferred.add(this::closeIfSilent);
+    }
+
+    /**
+     * The authority that it was made under is about to be withdrawn. That would close all the connections between nodes at once, and no
+     * leader would outlast so many handshakes. So each is made again before, at a moment of its own.
+     */
+    private boolean isToBeRenewed() {
+        return link != null
+                && link.role() == Link.Role.NODE
+                && context.credentials.current().hasOtherIssuerThan(ownChain);
     }
 
     private boolean isSilent() {

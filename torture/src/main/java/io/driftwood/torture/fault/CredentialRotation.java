@@ -29,6 +29,9 @@ public final class CredentialRotation {
     /** Twice what guarantee 14 gives a process to follow its files. */
     private static final long STEP_MS = 4_000;
 
+    /** As the manual says. */
+    private static final long RENEWAL_MS = 15_000;
+
     private final Testbed testbed;
     private final StatusPoller poller;
     private final Recorder recorder;
@@ -60,7 +63,7 @@ public final class CredentialRotation {
 
         inUse.take(TOKENS, fresh);
         inUse.take(CERTIFICATE, fresh);
-        Clock.sleepMs(STEP_MS);
+        Clock.sleepMs(RENEWAL_MS);
 
         inUse.take(AUTHORITIES, fresh);
         inUse.take(DIGESTS, fresh);

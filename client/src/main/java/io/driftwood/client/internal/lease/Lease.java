@@ -211,6 +211,7 @@ public final class Lease {
         leaseMs = Math.min(confirmed.leaseMs(), Integer.MAX_VALUE);
         isProvisional = false;
         heard(from);
+        speak(); // The next renewal was set by the lease that it joined with, which may be the longer.
         connected();
     }
 
