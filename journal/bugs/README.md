@@ -776,6 +776,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [deep-json-fills-stack](deep-json-fills-stack.md) | a value of 900 levels could overflow the stack, in place of being refused | fixed |
 | [stale-record-passes-for-a-move](stale-record-passes-for-a-move.md) | a record that an older program stores somewhere else could still undo a newer write | fixed |
 | [starved-leader-refuses-calls](starved-leader-refuses-calls.md) | a leader whose machine turns too slow keeps the lead while calls fail | fixed |
+| [followers-fall-behind](followers-fall-behind.md) | under a steady load both followers fell ever further behind, so a failover took many seconds | fixed |
 | [python-list-edit-is-cubic](python-list-edit-is-cubic.md) | Python could not store a list of some hundreds of records after changing each | fixed |
 | [undo-refused-as-stale](undo-refused-as-stale.md) | some of an older program's undos were refused, which 0.2.0 stored | fixed; what its manual refuses is refused |
 | [cancelled-task-drops-message](cancelled-task-drops-message.md) | a cancelled `asyncio` task drops the message that its thread goes on to receive | **open** |

@@ -17,6 +17,7 @@ final class ApplyLag {
     private boolean wasLastLapShort;
     private double recentNs;
     private double recentEntries;
+    private double leastBacklogNs = Double.MAX_VALUE;
 
     ApplyLag(TurnClock clock) {
         this.clock = clock;
@@ -49,5 +50,16 @@ final class ApplyLag {
     /** As of the latest look. A burst shows in no lap until it has taken too long, so what is waiting is reckoned too. */
     boolean isShort() {
         return wasLastLapShort && isLapShort() && waitingEntries * recentNs <= limitNs() * Math.max(1, recentEntries);
+    }
+
+    /**
+     * R14. Whether what is waiting would take an election timeout longer to apply than at its least. That is mostly nothing. But one
+     * that begins to vote with a long log to replay, as after a full restart, need only not fall further behind.
+     */
+    boolean hasGrown(boolean isVoter) {
+        if (recentEntries == 0) return false;
+        double backlogNs = waitingEntries * recentNs / Math.max(1, recentEntries);
+        leastBacklogNs = isVoter ? Math.min(leastBacklogNs, backlogNs) : backlogNs;
+        return backlogNs > leastBacklogNs + clock.electionNs();
     }
 }

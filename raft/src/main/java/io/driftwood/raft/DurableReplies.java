@@ -76,10 +76,15 @@ final class DurableReplies {
                         member.applier().isFitToVote(),
                         member.isWillingToLead() && member.applier().isReady(),
                         member.stateLimitBytes());
-                member.sender().send(reply.to, reply.term, appendOk);
+                member.sender().send(reply.to, reply.term, appendOk.losingGround(saysItLosesGround()));
             }
             if (spare.size() < MAX_SPARE) spare.push(reply);
         }
+    }
+
+    private boolean saysItLosesGround() {
+        return member.applier().isLosingGround(member.isVoter())
+                && member.context().protocol().getAsInt() >= AppendOkMessage.BEHIND_SINCE_PROTOCOL;
     }
 
     private boolean isCoveredByNext(Held reply, long durable) {

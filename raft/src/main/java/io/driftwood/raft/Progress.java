@@ -120,6 +120,9 @@ final class Progress {
     /** The {@link Leader}'s choice. */
     boolean eager;
 
+    /** As its latest acknowledgement said. */
+    boolean isLosingGround;
+
     // Kept here for ReadIndex.
     long readsAsked;
     long readsConfirmed;

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param sites see {@link Replication#locate}
  * @param marksFoundings see {@link Replication#markFoundings}
  * @param savesPackets see {@link Replication#savePackets}
+ * @param protocol see {@link Replication#useProtocol}
  * @param awaitsWitness see {@link Replication#awaitWitnesses}
  */
 record RaftContext(
@@ -45,6 +47,7 @@ record RaftContext(
         Supplier<IntFunction<@Nullable List<String>>> sites,
         BooleanSupplier marksFoundings,
         BooleanSupplier savesPackets,
+        IntSupplier protocol,
         IntPredicate awaitsWitness) {
     int node() {
         return process.node();

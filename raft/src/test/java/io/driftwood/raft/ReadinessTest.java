@@ -86,6 +86,32 @@ class ReadinessTest {
     }
 
     @Test
+    void aLeaderDoesNotOutrunAllWhoCouldSucceedIt() {
+        second.applyNs = MILLISECONDS.toNanos(10);
+        third.applyNs = MILLISECONDS.toNanos(12);
+        long before = status(first).lastIndex();
+        cluster.run(20_000);
+        long logged = status(first).lastIndex() - before;
+        assertTrue(logged > 1700, logged + " entries, where the quicker follower could apply 2,000");
+        for (int i = 0; i < 100; i++) assertTrue(cluster.awaitWrite() < 400);
+        first.kill();
+        assertTrue(cluster.runUntil(1000, () -> second.isLeading() || third.isLeading()) >= 0);
+    }
+
+    @Test
+    void votersThatAreGainingOnALongReplayHoldUpNoWrite() {
+        cluster.run(20_000);
+        for (TestNode node : cluster.nodes) node.kill();
+        second.applyNs = MILLISECONDS.toNanos(2);
+        third.applyNs = MILLISECONDS.toNanos(2);
+        for (TestNode node : cluster.nodes) node.start();
+        cluster.await("node 1 to lead", () -> cluster.leader() == first);
+        cluster.awaitWrite();
+        assertTrue(unapplied(second) > 1000 && unapplied(third) > 1000);
+        for (int i = 0; i < 100; i++) assertTrue(cluster.awaitWrite() < 100);
+    }
+
+    @Test
     void aLearnerThatNeverGainsVotesInTheEndButIsNotHandedTheLead() {
         first.kill();
         first.applyNs = MILLISECONDS.toNanos(6);

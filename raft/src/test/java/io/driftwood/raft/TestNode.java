@@ -7,6 +7,7 @@ import io.driftwood.raft.config.Identity;
 import io.driftwood.storage.MemoryDisk;
 import io.driftwood.storage.Storage;
 import io.driftwood.storage.StorageSettings;
+import io.driftwood.wire.VersionRange;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -83,6 +84,7 @@ final class TestNode {
                     storage,
                     group -> cluster.history.new Machine(group, TestNode.this::spendOnEntry),
                     cluster.settings);
+            replication.useProtocol(VersionRange.SPOKEN.newest());
             replication.locate(cluster.sites);
         }
 

@@ -5,6 +5,9 @@ import io.driftwood.wire.Writer;
 
 /** The follower's log matches up to an index, and is on its disk (R1). A flyweight. */
 public final class AppendOkMessage implements RaftMessageBody {
+    public static final int BEHIND_SINCE_PROTOCOL = 12;
+
+    private boolean isLosingGround;
     private long matchIndex;
     private boolean isReady;
     private boolean isWilling;
@@ -18,13 +21,18 @@ public final class AppendOkMessage implements RaftMessageBody {
         return this;
     }
 
+    public AppendOkMessage losingGround(boolean is) {
+        isLosingGround = is;
+        return this;
+    }
+
     public AppendOkMessage read(Reader in) {
         return set(in.i64(), in.bool(), in.bool(), in.i64());
     }
 
     @Override
     public RaftMessageType type() {
-        return RaftMessageType.APPEND_OK;
+        return isLosingGround ? RaftMessageType.APPEND_OK_BEHIND : RaftMessageType.APPEND_OK;
     }
 
     @Override

@@ -31,7 +31,9 @@ public enum RaftMessageType implements Coded {
     FAREWELL(20),
     FAREWELL_ACK(21),
     TESTIFIED_REPORT(22),
-    FORWARD(23);
+    FORWARD(23),
+    /** An {@link AppendOkMessage} from a voter that is losing ground. */
+    APPEND_OK_BEHIND(31);
 
     private static final Codes<RaftMessageType> CODES = Codes.of(RaftMessageType.class);
 
