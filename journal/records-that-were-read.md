@@ -52,7 +52,7 @@ To know whether it has changed, an instance keeps its JSON as `marshal` bytes, a
 
 ## What it does not do
 
-- A list takes the order that it is given. So if a newer program has only exchanged two lookalike elements, an older one's stale list puts them back. Each keeps its own data, as the manual says. To refuse that would refuse `reversed()`.
+- It does not cover the order of a list's lookalikes, which I first left as the writer gives it. That [moved a flag back](bugs/python-stale-list-undoes-moved-flag.md), so a record now knows when it was read, though still not where.
 - A nested record's added components are compared without their types. So a set in another order counts as other data, until it is read again. An object's are compared by the heap's declarations.
 
 ## Cost

@@ -9,8 +9,8 @@
 **Cause.** The fix of [python-twin-element-loses-newer-data](python-twin-element-loses-newer-data.md) asked, for each pair of a written and a stored element, whether any written one would lose something of the stored. Two other steps tried every pair,
 since an element that is given in part has no hash.
 
-**Fix.** Written elements that leave out and carry the same are asked once. `Sieve` hashes the stored ones by the components that a written one gives or carries, so each search has only its own candidates.
-It is still quadratic where every element carries something that no stored one has, which is then refused as a rule, and where elements differ only inside a list of their own.
+**Fix.** Written elements that leave out and carry the same are asked once. `Sieve` hashes the stored ones by the components that a written one gives, so each search has only its own candidates.
+It is still quadratic where elements differ only inside a list of their own.
 
 **Test.** `test_thousands_of_elements_are_changed_and_reordered_within_the_deadline`, with 10,000.
 

@@ -200,6 +200,35 @@ def test_thousands_of_elements_are_changed_and_reordered_within_the_deadline(sco
     assert scope.get(vessel)["legs"] == expected[::-1]
 
 
+@pytest.mark.parametrize("suffix", ["", "!"], ids=["unchanged", "changed"])
+@pytest.mark.parametrize("ports", [("Hull", "Kiel"), ("Hull", "Hull")], ids=["distinct", "lookalikes"])
+def test_a_stale_list_does_not_move_data_back(scope: Scope, ports: tuple[str, str], suffix: str) -> None:
+    def legs_with(*hours: int) -> list[dict[str, Any]]:
+        return [{"from": "", "to": to, "hours": each} for to, each in zip(ports, hours, strict=True)]
+
+    vessel = scope.create({"@type": "Vessel", "legs": legs_with(1, 0)})
+    legs = scope.get(vessel, make_dataclass("Vessel", [("legs", list[Leg])])).legs
+    for leg in legs:
+        leg.to += suffix
+    scope.set(vessel, legs=legs_with(0, 1))
+    with pytest.raises(driftwood.WrongTypeError):
+        scope.set(vessel, legs=[*legs, Leg("Oslo")])
+    assert scope.get(vessel)["legs"] == legs_with(0, 1)
+    scope.set(vessel, legs=legs_with(1, 0))
+    scope.set(vessel, legs=legs[::-1])
+    assert [leg["hours"] for leg in scope.get(vessel)["legs"]] == [0, 1]
+
+
+def test_an_undo_is_told_from_a_change_though_it_has_a_list(new_map: NewMap, scope: Scope) -> None:
+    orders = new_map("orders", make_dataclass("Order", [("customer", str), ("legs", list[Leg])]))
+    legs = [{"from": "Hull", "to": "Kiel", "hours": 3}]
+    orders.put(scope, "a", {"customer": "Ann", "slots": 1, "legs": legs})
+    order = orders.get(scope, "a")
+    orders.put(scope, "a", {"customer": "Bob", "slots": 2})
+    with pytest.raises(driftwood.WrongTypeError, match="newer data"):
+        orders.put(scope, "a", order)
+
+
 def test_an_element_with_no_such_data_needs_none_to_account_for_it(scope: Scope) -> None:
     older = make_dataclass("Vessel", [("legs", list[Leg])])
     stored = [{"to": "Hull"}, {"to": "Riga", "hours": 1}, {"to": "Kiel", "hours": 2}]

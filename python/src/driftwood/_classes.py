@@ -1,6 +1,8 @@
 """How a dataclass stands for a record, and what an instance that was read remembers."""
 
 import dataclasses
+import itertools
+import marshal
 import re
 import sys
 import typing
@@ -111,11 +113,17 @@ class Rest:
 
     json: dict[str, Any]
     as_in_dict: Callable[[dict[str, Any]], dict[str, Any]]
-    as_read: Callable[[], Any]
-    """Gives another instance that is as this one was read."""
+    as_instance: Callable[[dict[str, Any]], Any]
+    marshalled: bytes
+    """All of its JSON, as it was read."""
+    read_at: int = dataclasses.field(default_factory=itertools.count().__next__)
     source: Any = None
     """For a map's value, what stands for that map."""
     key: Any = None
+
+    def as_read(self) -> dict[str, Any]:
+        json: dict[str, Any] = marshal.loads(self.marshalled)
+        return json
 
 
 lacking = Remembered()

@@ -15,6 +15,7 @@ from ._reading import keeping_none
 from ._scopes import Context, Scope, Transaction
 from ._simple import is_plain
 from ._values import Values
+from ._writing import is_same
 from .errors import BadArgumentError, ClosedError
 
 V = TypeVar("V")
@@ -73,7 +74,8 @@ class _Opened:
         """An instance that is changed and put back stands for the copy that Java would construct, and so inherits."""
         written, rest = self._write(what, value), lacking.get(value)
         if rest and rest.source == self._source and self.write_key(rest.key) == self.write_key(key):
-            written["@putBack"] = "unchanged" if written == self._write(what, rest.as_read()) else "changed"
+            as_read = self._write(what, rest.as_instance(rest.as_read()))
+            written["@putBack"] = "unchanged" if is_same(written, as_read) else "changed"
         return written
 
     def entries(self, rows: list[Any]) -> list[Entry[Any]]:

@@ -6,7 +6,6 @@ import inspect
 import marshal
 import typing
 from collections.abc import Callable
-from functools import partial
 from itertools import repeat
 from operator import itemgetter
 from typing import Any
@@ -78,11 +77,11 @@ class Readers:
             instances = construct(convert(records))
             for instance, members, copied in zip(instances, records, copies, strict=True):
                 rest = {each: members[each] for each in plan.lacking if each in members}
-                lacking.put(instance, Rest(rest, as_in_dict, partial(as_read, copied)))
+                lacking.put(instance, Rest(rest, as_in_dict, as_instance, copied))
             return instances
 
-        def as_read(copied: bytes) -> Any:
-            return remembering([marshal.loads(copied)])[0]
+        def as_instance(json: dict[str, Any]) -> Any:
+            return remembering([json])[0]
 
         return remembering
 

@@ -17,6 +17,8 @@ from .errors import BadArgumentError
 
 CARRIED = "@carried"
 KNOWS = "@knows"
+READ_AT = "@readAt"
+READ_AS = "@readAs"
 _MAX_SHOWN_CHARS = 60
 _ARRAYS = (list, tuple, set, frozenset)
 
@@ -77,9 +79,9 @@ class Writers:
             case "KEY_RECORD":
                 return partial(_key_record, dict(zip(of["parts"], held, strict=True)))
             case "MAP":
-                return partial(_entries, partial(_pair, *held))
+                return partial(_entries, partial(_pair, held[0], _saying_how_read(held[1], of)))
             case _:
-                return partial(_elements, held[0])
+                return partial(_elements, _saying_how_read(held[0], of))
 
     def _handle(self, value: Any) -> Any:
         if value is not None and not isinstance(value, Handle):
@@ -128,7 +130,7 @@ class Writers:
             if rest is None:
                 return _members(writers, record, "component", members) | marks
             whole = _members(writers, record, "component", rest.as_in_dict(rest.json) | members)
-            return whole | marks | {CARRIED: list(rest.json)}
+            return whole | marks | {CARRIED: list(rest.json), READ_AT: rest.read_at}
 
         return write
 
@@ -152,6 +154,29 @@ class Writers:
         choices = {name: list(map(self._writer, each)) for name, each in types.items()}
         writers = {name: each[0] if len(each) == 1 else partial(_agreed, each) for name, each in choices.items()}
         return partial(_members, writers | {TYPE: _simple.WRITERS["String"]}, " or ".join(records), "component")
+
+
+def is_same(one: Any, other: Any) -> bool:
+    """Of two values that have been written, whenever they were read."""
+    if type(one) is dict and type(other) is dict:
+        return one.keys() == other.keys() and all(is_same(one[name], other[name]) for name in one if name != READ_AT)
+    if type(one) is list and type(other) is list:
+        return len(one) == len(other) and all(map(is_same, one, other))
+    return bool(one == other)
+
+
+def _saying_how_read(write: Convert, collection: Type) -> Convert:
+    """An element has no name, so one that has been changed is known only by what it was."""
+    if collection["arguments"][-1]["form"] not in ("RECORD", "SEALED", "OPTIONAL"):
+        return write
+
+    def write_element(value: Any) -> Any:
+        written = write(value)
+        if rest := lacking.get(value):
+            written[READ_AS] = write(rest.as_in_dict(rest.as_read()) | {TYPE: written[TYPE]})
+        return written
+
+    return write_element
 
 
 def _members(writers: dict[str, Convert], owner: str, member: str, value: Mapping[Any, Any]) -> dict[str, Any]:

@@ -316,6 +316,20 @@ class PutBackTest {
     }
 
     @Test
+    void aStaleListDoesNotMoveDataBackAmongLookalikes() {
+        Handle<Hold> hold = now.allocate(Hold.class, new Hold(stack("none", "toxic", "none"), Map.of()));
+        Handle<OldHold> same = hold.as(OldHold.class);
+        OldHold read = old.get(same);
+        now.set(hold, Hold.STACK, stack("none", "none", "toxic"));
+        assertRefused(() -> old.set(same, OldHold.STACK, read.stack));
+        assertRefused(() -> old.transact(tx -> tx.createInPlaceOf(same, read)));
+        assertEquals(stack("none", "none", "toxic"), now.get(hold).stack);
+        now.set(hold, Hold.STACK, stack("none", "toxic", "none"));
+        old.set(same, OldHold.STACK, read.stack.subList(1, 3));
+        assertEquals(stack("toxic", "none"), now.get(hold).stack);
+    }
+
+    @Test
     void anElementIsRefusedThoughALookalikeJoinsIt() {
         OldCargo toxic = stored("j", new Order(4, 9, "toxic")).cargo;
         for (OldCargo joins : List.of(toxic, new OldCargo(9))) {

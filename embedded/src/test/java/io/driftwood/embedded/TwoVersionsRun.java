@@ -133,13 +133,16 @@ final class TwoVersionsRun implements AutoCloseable {
         }
     }
 
+    private boolean isMovable(Cell cell) {
+        return cells.containsKey(cell) && isReadable(cells.get(cell), older.type(cell.kind));
+    }
+
     private void shuffle(TypedTransaction tx, int kind, long luck) {
         beginAttempt(luck);
         List<Cell> some = new ArrayList<>();
         for (int key = 0; key < KEYS; key++)
             for (Home home : List.of(Home.MAP, Home.LIST))
-                if (cells.containsKey(new Cell(home, kind, key)) && random.nextInt(4) > 0)
-                    some.add(new Cell(home, kind, key));
+                if (isMovable(new Cell(home, kind, key)) && random.nextInt(4) > 0) some.add(new Cell(home, kind, key));
         List<Object> records = new ArrayList<>();
         for (Cell cell : some) records.add(requireNonNull(new Call(older, tx, cell).get()));
         Collections.shuffle(records, random);

@@ -38,7 +38,9 @@ public record ValueReader(KnownTypes known, boolean isWidened, boolean marksByte
 
     private static final String CARRIED = "@carried";
     private static final String PUT_BACK = "@putBack";
-    private static final Set<String> MARKS = Set.of(Json.TYPE, KNOWS, CARRIED, PUT_BACK);
+    private static final String READ_AT = "@readAt";
+    private static final String READ_AS = "@readAs";
+    private static final Set<String> MARKS = Set.of(Json.TYPE, KNOWS, CARRIED, PUT_BACK, READ_AT, READ_AS);
 
     private static final int MAX_SHOWN_CHARS = 60;
 
@@ -170,11 +172,19 @@ public record ValueReader(KnownTypes known, boolean isWidened, boolean marksByte
                 isCarried = isAllCarried || carried.contains(name);
                 values.set(at, within(name, record.types().get(at), member));
             });
+            isCarried = true;
+            PlainRecord.Reading reading = carried.isEmpty() ? null : readingIn(place, members);
             isCarried = isAllCarried;
             depth--;
             var naming =
                     new Naming(members.containsKey(Json.TYPE), knownIn(members.get(KNOWS)), carried, returnIn(members));
-            return new PlainRecord(types, record, naming, values);
+            return new PlainRecord(types, record, naming, values, reading);
+        }
+
+        private PlainRecord.@Nullable Reading readingIn(String place, Map<?, ?> members) {
+            if (!(members.get(READ_AT) instanceof Number at)) return null;
+            Object as = members.get(READ_AS);
+            return new PlainRecord.Reading(at.longValue(), as == null ? null : record(place, as));
         }
 
         private Naming.Return returnIn(Map<?, ?> members) {

@@ -1,7 +1,6 @@
 package io.driftwood.client.typed;
 
 import io.driftwood.client.WrongTypeException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -12,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.BiPredicate;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -150,35 +148,51 @@ record Entries(Structure keys, @Nullable Structure values, boolean isList) imple
         return written.stream().anyMatch(one -> leavesOut(stored, one));
     }
 
-    /**
-     * Pairs new entries that were read with stored ones that have just what they carry, as when one is the other with a change. Each accounts
-     * for one at most, and none is spent on an entry that has nothing to lose.
-     */
+    /** Pairs each new entry that was read, and has been changed or moved to another key, with a stored one that is still what it was read as. */
     private Matching carriedOn(List<List<?>> old, List<List<?>> next, Matching matching) {
-        Collection<List<?>> kinds = byOmissions(next.stream());
-        List<Integer> atRisk = matching.left().stream()
-                .filter(was -> leaveOut(old.get(was), kinds))
-                .toList();
         int last = width() - 1;
-        IntPredicate takesPart = entry -> matching.sourceOf(entry) == Matching.NEW
-                && next.get(entry).get(last) instanceof Partial read
-                && read.carriesAny();
-        BiPredicate<Integer, Integer> isIt = (was, entry) -> !leavesOut(old.get(was), next.get(entry));
+        IntFunction<@Nullable Object> asRead =
+                entry -> next.get(entry).get(last) instanceof Partial read ? read.asRead : null;
         Matching carried = new Matching(old.size(), next.size());
-        Sieve sieve = new Sieve(at(last), atRisk, was -> old.get(was).get(last));
+        Sieve sieve = new Sieve(at(last), matching.left(), was -> old.get(was).get(last));
         carried.pairBySearch(
-                takesPart, entry -> sieve.withCarried((Partial) next.get(entry).get(last)), isIt);
-        // One that is older than a component has something else there, and yet loses nothing by it.
-        Collection<Integer> rest = new ArrayDeque<>(atRisk);
-        rest.removeIf(carried::isTaken);
-        carried.pairBySearch(takesPart, entry -> rest, isIt);
+                entry -> matching.sourceOf(entry) == Matching.NEW && asRead.apply(entry) != null,
+                entry -> sieve.like(asRead.apply(entry)),
+                (was, entry) -> at(last).matches(old.get(was).get(last), asRead.apply(entry), Sight.KNOWN)
+                        && !leavesOut(old.get(was), next.get(entry)));
         return carried;
     }
 
+    private boolean hasStaleOrder(List<List<?>> old, List<List<?>> next, Matching matching, Matching carried) {
+        if (!isList || next.stream().allMatch(entry -> readAt(entry) == Lookalikes.NOT_READ)) return false;
+        Lookalikes lookalikes = new Lookalikes();
+        for (List<?> entry : old) lookalikes.addStored(lookOfEntry(entry, Sight.WHOLE));
+        for (int entry = 0; entry < next.size(); entry++) {
+            int source = matching.sourceOf(entry) == Matching.NEW ? carried.sourceOf(entry) : matching.sourceOf(entry);
+            long readAt = readAt(next.get(entry));
+            if (source == Matching.NEW || readAt == Lookalikes.NOT_READ) continue;
+            Object was = old.get(source).get(0);
+            Object seen = next.get(entry).get(0) instanceof Partial given
+                    ? Sieve.seenBy(given, keys, was)
+                    : keys.lookOrNull(was, Sight.KNOWN);
+            lookalikes.addWritten(source, seen, readAt);
+        }
+        return lookalikes.areStale();
+    }
+
+    /** That of the first record in a written value which was read with newer data. */
+    private static long readAt(@Nullable Object written) {
+        long at = written instanceof Flattened record
+                ? record.readAt
+                : written instanceof Partial given ? given.readAt : Lookalikes.NOT_READ;
+        if (written instanceof List<?> || written instanceof Partial)
+            for (Object part : Partial.partsOf(written)) if (at == Lookalikes.NOT_READ) at = readAt(part);
+        return at;
+    }
+
     /** An entry that was given in part may be one that has gone, with a change, or another that it matches just as well. */
-    private void refuseLeftOut(List<List<?>> old, List<List<?>> next, Matching matching) {
+    private void refuseLeftOut(List<List<?>> old, List<List<?>> next, Matching matching, Matching carried) {
         if (next.stream().noneMatch(Partial::isAmong)) return;
-        Matching carried = carriedOn(old, next, matching);
         Set<Object> seen = new HashSet<>();
         List<Integer> gone = matching.left().stream()
                 .filter(at -> !carried.isTaken(at) && seen.add(lookOfEntry(old.get(at), Sight.WHOLE)))
@@ -223,7 +237,9 @@ record Entries(Structure keys, @Nullable Structure values, boolean isList) imple
                 entry -> sieve.like(next.get(entry).get(0)),
                 (was, entry) ->
                         keys.matches(old.get(was).get(0), next.get(entry).get(0), Sight.KNOWN));
-        refuseLeftOut(old, next, matching);
+        Matching carried = carriedOn(old, next, matching);
+        refuseLeftOut(old, next, matching, carried);
+        if (hasStaleOrder(old, next, matching, carried)) found.add(Replacement.STALE_ORDER);
 
         List<@Nullable Object> merged = new ArrayList<>();
         for (int entry = 0; entry < next.size(); entry++) {

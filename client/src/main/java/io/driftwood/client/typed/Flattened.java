@@ -10,7 +10,11 @@ final class Flattened extends AbstractList<@Nullable Object> {
     private final Object record;
     private final List<?> components;
 
-    Flattened(ReadRecords read, Object record, List<?> components) {
+    /** See {@link Lookalikes#addWritten}. */
+    final long readAt;
+
+    Flattened(ReadRecords read, Object record, List<?> components, long readAt) {
+        this.readAt = readAt;
         this.read = read;
         this.record = record;
         this.components = components;
@@ -27,7 +31,7 @@ final class Flattened extends AbstractList<@Nullable Object> {
     }
 
     Flattened with(List<?> others) {
-        return new Flattened(read, record, others);
+        return new Flattened(read, record, others, readAt);
     }
 
     @Override

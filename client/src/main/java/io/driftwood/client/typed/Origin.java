@@ -23,12 +23,14 @@ import org.jspecify.annotations.Nullable;
  * @param components by position, as plain values. For an object, only those that have more
  * @param added an object's added fields, or null if the record was nested or they were all empty
  * @param heap the client that read it, if it was an object
+ * @param readAt it rises with each record that a thread reads
  */
 record Origin(
         Class<?> type,
         List<?> components,
         @Nullable AddedFields added,
-        @Nullable WeakReference<Driftwood> heap) {
+        @Nullable WeakReference<Driftwood> heap,
+        long readAt) {
 
     /** Throws unless it can be stored inside another record. */
     void checkFitsNested() {

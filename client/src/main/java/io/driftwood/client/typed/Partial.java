@@ -33,7 +33,25 @@ final class Partial {
     private final Naming naming;
     private final UnaryOperator<List<?>> finish;
 
+    /** See {@link Lookalikes#addWritten}. */
+    final long readAt;
+
+    /** For an element that its writer has read: the value that it was then. */
+    final @Nullable Object asRead;
+
     private Partial(List<?> parts, @Nullable KnownRecord record, Naming naming, UnaryOperator<List<?>> finish) {
+        this(parts, record, naming, finish, Lookalikes.NOT_READ, null);
+    }
+
+    private Partial(
+            List<?> parts,
+            @Nullable KnownRecord record,
+            Naming naming,
+            UnaryOperator<List<?>> finish,
+            long readAt,
+            @Nullable Object asRead) {
+        this.readAt = readAt;
+        this.asRead = asRead;
         this.parts = parts;
         this.record = record;
         this.naming = naming;
@@ -66,8 +84,8 @@ final class Partial {
         return record != null;
     }
 
-    Set<String> carried() {
-        return naming.carried();
+    Partial read(long at, @Nullable Object as) {
+        return new Partial(parts, record, naming, finish, at, as);
     }
 
     /** Something that is equal for two parts of values if they leave out the same, and carry the same along. It is null for a whole one. */
@@ -76,7 +94,7 @@ final class Partial {
         List<@Nullable Object> all = new ArrayList<>();
         for (Object each : partial.parts) all.add(omissionsOf(each));
         if (!partial.isRecord()) return all;
-        for (String name : partial.carried()) {
+        for (String name : partial.naming.carried()) {
             int at = requireNonNull(partial.record().member(name)).position();
             all.set(at, Structure.lookOfAny(Collections.singletonList(partial.parts.get(at))));
         }

@@ -27,11 +27,26 @@ public final class PlainRecord implements Classless {
     final List<?> values;
     private final HeapTypes types;
     private final Naming naming;
+    private final @Nullable Reading reading;
     private volatile @Nullable Draft alone;
     private volatile @Nullable Partial given;
 
     /** @param values one for each component. They are plain, but that a nested record is a {@code PlainRecord} too, and must never change */
     public PlainRecord(HeapTypes types, HeapTypes.Declared type, Naming naming, List<?> values) {
+        this(types, type, naming, values, null);
+    }
+
+    /**
+     * For a nested record that a program has read.
+     *
+     * @param at it rises with each record that the program reads
+     * @param as what it was then, if it is an element of a collection
+     */
+    public record Reading(long at, @Nullable PlainRecord as) {}
+
+    public PlainRecord(
+            HeapTypes types, HeapTypes.Declared type, Naming naming, List<?> values, @Nullable Reading reading) {
+        this.reading = reading;
         this.naming = naming;
         this.types = types;
         this.type = type;
@@ -81,7 +96,9 @@ public final class PlainRecord implements Classless {
     /** Within another record. See {@link PlainField#flatten}. */
     Object nestedIn(HeapType place, boolean rounds) {
         Partial parts = rounds ? given(true) : given();
-        return isWhole() && naming.known() == null ? place.nest(type.name(), parts.parts) : parts;
+        if (isWhole() && naming.known() == null) return place.nest(type.name(), parts.parts);
+        if (reading == null) return parts;
+        return parts.read(reading.at, reading.as == null ? null : reading.as.nestedIn(place, rounds));
     }
 
     /** The same components in another record, if it did not say which it is of. Otherwise it is itself. */

@@ -155,7 +155,9 @@ final class RecordLayout {
         if (hasAdded || (shape.mayHaveMoreInside(stamp) && hasMoreIn(view, Structure.Nulls.COUNT))) {
             AddedFields added = hasAdded ? AddedFields.of(view, known) : null;
             shape.origins.remember(
-                    record, new Origin(type, componentsWithMore(view, lists), added, new WeakReference<>(heap)));
+                    record,
+                    new Origin(
+                            type, componentsWithMore(view, lists), added, new WeakReference<>(heap), Origins.stamp()));
         }
         return record;
     }

@@ -212,11 +212,11 @@ final class RecordShape {
             }
         }
         Origin origin = origins.of(record);
-        if (origin == null) return new Flattened(read, record, Arrays.asList(plain));
+        if (origin == null) return new Flattened(read, record, Arrays.asList(plain), Lookalikes.NOT_READ);
         origin.checkFitsNested();
         // An origin is no stored value, so whatever replaces a part of it loses nothing.
         List<?> whole = Components.of(known).over(origin.components(), Arrays.asList(plain), true, new ArrayList<>());
-        return new Flattened(read, record, whole);
+        return new Flattened(read, record, whole, origin.readAt());
     }
 
     /** An older program wrote fewer components, and a later one may have written more. */
@@ -232,7 +232,7 @@ final class RecordShape {
         if (plain.size() > declarations.size()
                 || known.hasHiddenValues(plain)
                 || (mayHaveMoreInside(stamp) && Components.of(known).hasMore(plain, Structure.Nulls.COUNT)))
-            origins.remember(record, new Origin(type, plain, null, null));
+            origins.remember(record, new Origin(type, plain, null, null, Origins.stamp()));
         return record;
     }
 

@@ -17,6 +17,9 @@ import java.util.function.Supplier;
  */
 record Replacement(
         String label, boolean overwrites, BooleanSupplier looksSame, Supplier<Object> gone, Supplier<Object> come) {
+    /** See {@code Lookalikes}. */
+    static final Replacement STALE_ORDER = new Replacement("list", true, () -> true, List::of, List::of);
+
     static boolean anyOverwrites(List<Replacement> within) {
         return within.stream().anyMatch(Replacement::overwrites);
     }

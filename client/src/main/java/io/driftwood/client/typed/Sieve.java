@@ -33,9 +33,11 @@ final class Sieve {
         return alikeAt(paths, written);
     }
 
-    /** Those that have what it only carries along. */
-    Collection<Integer> withCarried(Partial written) {
-        return alikeAt(written.carried().stream().sorted().map(List::of).toList(), written);
+    /** What the writer of a partial element can see of a stored one. It leaves out collections of records that lack something. */
+    static Object seenBy(Partial written, Structure structure, @Nullable Object stored) {
+        List<List<String>> paths = new ArrayList<>();
+        addPaths(written.asSeen(), List.of(), paths);
+        return looksAt(structure, paths, stored);
     }
 
     private static void addPaths(@Nullable Object written, List<String> at, List<List<String>> paths) {
@@ -54,14 +56,14 @@ final class Sieve {
         Map<List<?>, Collection<Integer>> byLooks = byPaths.computeIfAbsent(paths, first -> {
             Map<List<?>, Collection<Integer>> all = new HashMap<>();
             for (int entry : entries)
-                all.computeIfAbsent(looksAt(paths, stored.apply(entry)), none -> new ArrayDeque<>(1))
+                all.computeIfAbsent(looksAt(structure, paths, stored.apply(entry)), none -> new ArrayDeque<>(1))
                         .add(entry);
             return all;
         });
-        return byLooks.getOrDefault(looksAt(paths, written), new ArrayList<>(0));
+        return byLooks.getOrDefault(looksAt(structure, paths, written), new ArrayList<>(0));
     }
 
-    private List<?> looksAt(List<List<String>> paths, @Nullable Object value) {
+    private static List<?> looksAt(Structure structure, List<List<String>> paths, @Nullable Object value) {
         List<@Nullable Object> looks = new ArrayList<>(paths.size());
         for (List<String> path : paths) looks.add(structure.lookAt(value, path));
         return looks;
