@@ -143,7 +143,7 @@ An independent check saw both steps on real nodes, though never the failure itse
 
 - **Seed 9008074, at `c010c704`:** "a node has no room to checkpoint and trim", which S9 forbids. After a salvage, one node installed 27 copies and recovered 9 groups at once, on a disk of 256 KiB that its logs shared.
   One log had 61,600 bytes of that. It grew from 11 to 35 KB in 40 ms, by 6 KB of it after its room was gone, and a write was then refused. The run ends there, so whether the node would have got going again is not known.
-  - **Open, and only partly traced:** [log-overruns-its-share](bugs/log-overruns-its-share.md). It is probably a fault of the product. Which records went past the limit is not known. The suspects are those that no check of room holds back, such as a recovery's. No test shows it.
+  - **Since traced and fixed:** [log-overruns-its-share](bugs/log-overruns-its-share.md).
 
 ## Torture's seed 110001, and the seeds from 11000000
 

@@ -455,7 +455,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [listener-silences-others](listener-silences-others.md) | a listener bean that threw removed the metric of calls | fixed |
 | [live-seed-refused](live-seed-refused.md) | a program was refused once two of its three seeds had been forgotten | fixed |
 | [load-outlasts-deadline](load-outlasts-deadline.md) | a load in an outage was refused only after ten deadlines | fixed |
-| [log-overruns-its-share](log-overruns-its-share.md) | after a salvage, one of a node's logs outgrows its share of the disk | no longer shown |
+| [log-overruns-its-share](log-overruns-its-share.md) | a log with many groups outgrew its share of a very small disk | fixed |
 | [logged-unreadables-fill-channel](logged-unreadables-fill-channel.md) | messages that were set aside kept a channel full | fixed |
 | [logged-unreadables-starve-queue](logged-unreadables-starve-queue.md) | unreadable messages came back faster than a consumer got through them | fixed |
 | [long-deadline-prolongs-overload](long-deadline-prolongs-overload.md) | with a long deadline, an overload outlasts its cause | **open** |

@@ -64,7 +64,7 @@ final class DiskSharing {
         long[] needed = divide(
                 totalBytes - equalBytes,
                 figures.stream()
-                        .mapToLong(log -> 2 * (log.stateBytes() + log.refusedBytes()))
+                        .mapToLong(log -> 2 * (log.stateBytes() + log.refusedBytes()) + log.recordsBytes())
                         .toArray());
         for (int log = 0; log < shareBytes.length; log++) {
             long dueBytes = equalBytes / shareBytes.length + needed[log];

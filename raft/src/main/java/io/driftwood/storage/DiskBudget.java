@@ -42,9 +42,16 @@ public final class DiskBudget {
      * @param freeBytes what the file system has free
      * @param refusedBytes how much more state there would be, if a copy from another member had found room
      * @param growthBytes see {@link DiskBudget#growthBytes}
+     * @param recordsBytes what its fewest segments take, if that is set by the number of its groups, so that they can't be made smaller
      */
     public record Figures(
-            long usedBytes, long setAsideBytes, long freeBytes, long stateBytes, long refusedBytes, long growthBytes) {
+            long usedBytes,
+            long setAsideBytes,
+            long freeBytes,
+            long stateBytes,
+            long refusedBytes,
+            long growthBytes,
+            long recordsBytes) {
         public Figures plus(Figures other) {
             return new Figures(
                     usedBytes + other.usedBytes,
@@ -52,7 +59,8 @@ public final class DiskBudget {
                     Math.min(freeBytes, other.freeBytes),
                     stateBytes + other.stateBytes,
                     refusedBytes + other.refusedBytes,
-                    Math.min(growthBytes + other.growthBytes, Disk.Space.UNLIMITED_BYTES));
+                    Math.min(growthBytes + other.growthBytes, Disk.Space.UNLIMITED_BYTES),
+                    recordsBytes + other.recordsBytes);
         }
     }
 
@@ -63,6 +71,9 @@ public final class DiskBudget {
     private static final long MIN_LOG_SEGMENTS = 3;
 
     private static final long SLACK_SEGMENTS = 4;
+
+    /** Of a group of three members that has a checkpoint, with the record's header. */
+    private static final long SUMMARY_BYTES = 256;
 
     /** So those seven segments take less than the fifth that {@link #stateLimitBytes} leaves. */
     private static final long FEWEST_SEGMENTS = 40;
@@ -111,6 +122,7 @@ public final class DiskBudget {
     private long refusedNs;
 
     private int segmentBytes;
+    private long summariesBytes;
     private long reserveBytes;
     private long stateBytes;
     private long largestBytes;
@@ -163,7 +175,15 @@ public final class DiskBudget {
     }
 
     private long slackBytes() {
-        return SLACK_SEGMENTS * segmentBytes;
+        return SLACK_SEGMENTS * Math.max(segmentBytes, summariesBytes);
+    }
+
+    /**
+     * S9. Nothing holds back a group's record of a term, a recovery or a checkpoint, and all may write one at once. Any of those may begin a
+     * segment, which opens with one for each (S3). So the slack must hold a few rounds of them, however small segments are.
+     */
+    void setGroups(int count) {
+        summariesBytes = count * SUMMARY_BYTES;
     }
 
     /** What a node keeps for records, however little room it has. */
@@ -253,7 +273,8 @@ public final class DiskBudget {
                 availableBytes - usedBytes(),
                 stateBytes,
                 refusedBytes,
-                growthBytes());
+                growthBytes(),
+                summariesBytes <= segmentBytes ? 0 : 2 * (SLACK_SEGMENTS + MIN_LOG_SEGMENTS) * summariesBytes);
     }
 
     /** The setting, or the size of the file system if that is less. It does not change while the node runs. */

@@ -132,6 +132,7 @@ public final class Storage {
         for (int id : quarantine.groups()) {
             if (id != Quarantine.UNKNOWN_GROUPS) groups.putIfAbsent(id, new GroupLog(this, id));
         }
+        budget.setGroups(groups.size());
         // The latest spare checkpoint goes last, since the next checkpoint will be written over it.
         budget.takeSparesFrom(() ->
                 checkpoints.files.removeSpare(1) || segmentFiles.removeSpare(0) || checkpoints.files.removeSpare(0));
@@ -265,6 +266,7 @@ public final class Storage {
             advance();
             group = new GroupLog(this, id);
             groups.put(id, group);
+            budget.setGroups(groups.size());
             group.summarise();
         }
         return group;
@@ -538,6 +540,7 @@ public final class Storage {
 
     void forget(int id) {
         groups.remove(id);
+        budget.setGroups(groups.size());
         trim();
     }
 
