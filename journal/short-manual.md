@@ -26,6 +26,40 @@ A second pass cut sentences, and kept every page. The internals gave most: 1,800
 The proof of a full-restart recovery, and the repair of a copy that was set aside, moved to [the raft module's guide](../raft/README.md), beside the details that were already there.
 The guarantees gave little, since almost every clause is a limit that some check relies on.
 
+## Promises that went by mistake
+
+"No promise went" was wrong. An independent check compared the manual with that of `d0293a16`, and found these gone. Each was true, and is back on the page named.
+The tests marked *new* were written for this. The others were read, to see that they show the promise.
+
+| promise | page | test |
+|---|---|---|
+| Reads and writes go on while the directory has no majority | failures | *New:* `WithoutTheDirectoryTest`, for longer than a lease |
+| One lost, old or corrupt disk fails no call | failures | *New:* `DurabilityTest.aDiskThatIsOldCorruptOrLostFailsNoCall`. The old words were "programs see nothing". Only the outside check times that |
+| A disk that hangs or fails costs about a second | failures | `StuckDisksTest.andNoWriteWaitsForThatLongerThanForAnElection`, and for a failing one *new:* `norIfItsWritesFail` |
+| While a zone is down, another node may crash after 30 s | failures | `ZoneOutageTest.afterTheGracePeriodAnotherNodeCanCrashToo` |
+| A closed client leaves no thread or socket | connecting | `SomebodyElsesJvmTest.closedClientsAndFailedConnectsLeaveNoMemoryThreadDescriptorOrClassLoader` |
+| A client never changes cluster | connecting | `RejoinTest.itNeverJoinsAnotherClusterWithTheOldOnesTypes` |
+| No program can speak for another | security | `ProgramsTest.aProgramCannotSpeakAsAnotherOrAsANode`, `RelayTest.aForgedFrameInsideIsDropped` |
+| A node's data is private | security | `FileDiskTest.nobodyElseCanReadTheData` |
+| `recover` refuses a running node | recovery | `GoneForGoodTest.aNodeThatIsAliveIsRefusedEvenIfTheCoordinatorDoesNotHearIt` |
+| Putting back the latest disks loses nothing that is on them | recovery | `RestoreTest.nodesThatAreStartedOnSnapshotsServeNothingAndTheirOwnDisksAndARestoreStillWork`, `TwoPastsTest` |
+| `status` works with no coordinator | monitoring | `MaintenanceTest.anOperatorRecoversFromALostMajorityAndForgetsTheDead` |
+| An error names its limit | limits | `RequestLimitsTest`, `QueueLimitsTest`, `ClusterLimitsTest` |
+| An index keeps nothing alive | indexes | `MapsTest.anIndexKeepsNothingAliveThatItsMapHasLetGo` |
+| Several acknowledgements are atomic | messages | `JobsTest.aBatchIsAcknowledgedWhollyOrNotAtAll` |
+| A repeat has a higher attempt | messages | `ReleaseOrderTest`, and the simulator's `MessageHistory` |
+| `close` spends at most 3 s on messages | messages | `ReceivesTest.aCloseThatIsNotAnsweredAsksToBeFencedInstead` |
+| `1.0` and `1.00` are one key | collections | *New:* `CollectionCallsTest.decimalsThatDifferOnlyInTheirScaleAreOneKey` |
+| An element can be set to null in a full heap | collections | *New:* `UnlinkingWhenFullTest.elementsOfAListAreSetToNull` |
+| A body that ends with a write in flight changes nothing | collections | `FuturesInTransactionsTest.aBodyThatDoesNotWaitForItsWriteCommitsNothing` |
+| A partial backup is refused | backups | `OnlineBackupTest.oneThatIsDamagedOrPartialIsRefusedAndLeavesNothing` |
+| Protections are in every backup | backups | `ProtectedRootsTest.whatIsKeptOutlastsCyclesAPowerCutAndARestore` |
+| A restored cluster admits no old node or program | backups | `RestoreTest.aRestoredClusterRefusesTheNodesDisksAndProgramsOfLater` |
+| An embedded test never reaches a real cluster | spring | `StarterTest.everySpellingOfTrueKeepsATestFromTheRealCluster`, `TestContextGuardTest` |
+| `migrate` is refused if its destination is silent for 3 s | objects | `StrandedObjectsTest.t4AMoveToItIsRefusedAndLeavesNothingBehind`, `RacesTest` |
+| `driftwood/types` can't be changed | objects | `ChangedTypesTest.noCallSetsOrRemovesTheRootOfTheTypes` |
+| A node with less memory loads what fits, and leaves no shard short | sizing | `RestoreLimitTest`, `ShortOfRoomTest.aNodeWithALittleLessMemoryLoadsAReplicaThatFits` |
+
 ## Rare cases that left the manual
 
 These held when they were taken out, and are in the manual's own words.

@@ -13,6 +13,7 @@ import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
 import io.driftwood.client.RefusedException;
 import io.driftwood.client.Scope;
+import io.driftwood.client.collections.HeapList;
 import io.driftwood.client.collections.HeapMap;
 import io.driftwood.client.collections.Index;
 import io.driftwood.client.collections.Range;
@@ -67,6 +68,22 @@ class UnlinkingWhenFullTest {
             for (long key = 0; key < KEYS; key++) crates.remove(scope, key);
             assertNull(crates.get(scope, 0L));
             assertEquals(0, crates.size(scope));
+        }
+    }
+
+    @Test
+    void elementsOfAListAreSetToNull() {
+        EmbeddedCluster cluster = start(12);
+        Driftwood heap = cluster.connect();
+        Schema schema = Schema.declare(heap, Crate.class);
+        try (TypedScope scope = schema.in(heap.scope(Duration.ofSeconds(30)));
+                Scope hoard = heap.scope(Duration.ofMillis(500));
+                var crates = HeapList.open(schema, "crates", Crate.class)) {
+            for (long at = 0; at < KEYS; at++) crates.add(scope, new Crate(at));
+            fillEveryShard(cluster, hoard);
+
+            for (long at = 0; at < KEYS; at++) crates.set(scope, at, null);
+            for (long at = 0; at < KEYS; at++) assertNull(crates.get(scope, at));
         }
     }
 

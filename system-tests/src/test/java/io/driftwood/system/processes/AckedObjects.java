@@ -59,6 +59,12 @@ final class AckedObjects implements AutoCloseable {
         return this;
     }
 
+    /** Leaves out the other shards from now on. */
+    void startOn(int shard) {
+        books.removeIf(book -> book.shard != shard);
+        start();
+    }
+
     AckedObjects start() {
         running = true;
         for (Book book : books) writers.add(CompletableFuture.runAsync(() -> write(book), Thread::startVirtualThread));

@@ -24,12 +24,13 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class BadDiskTest extends ClusterCase {
+    static final int IN_A_LOGS_FIRST_BATCH = 2 * 4096 + 60;
     private static final Path PRLIMIT = Path.of("/usr/bin/prlimit");
 
     @Test
     void aCorruptLogIsReportedAndRepaired() throws IOException {
         start(plan(3));
-        corruptAndRepair(closing(new AckedObjects(connect())).start(), "log-", 2 * 4096 + 60);
+        corruptAndRepair(closing(new AckedObjects(connect())).start(), "log-", IN_A_LOGS_FIRST_BATCH);
     }
 
     @Test
@@ -41,7 +42,7 @@ class BadDiskTest extends ClusterCase {
             Ref page = scope.allocate(Place.onShard(shardsOf(heap).getFirst()), Draft.of(0, 0, 0, 1));
             scope.setRoot("page", page);
             // A second file is begun only after the first has become current.
-            while (files("checkpoint-").stream()
+            while (files(cluster().data(1), "checkpoint-").stream()
                             .filter(file -> file.toFile().length() > 1 << 19)
                             .count()
                     < 2) {
@@ -51,9 +52,8 @@ class BadDiskTest extends ClusterCase {
         corruptAndRepair(ledger, "checkpoint-", 24);
     }
 
-    private void corruptAndRepair(AckedObjects ledger, String prefix, int offset) throws IOException {
-        cluster().kill(1);
-        for (Path file : files(prefix)) {
+    static void corrupt(Path data, String prefix, int offset) throws IOException {
+        for (Path file : files(data, prefix)) {
             try (var bytes = new RandomAccessFile(file.toFile(), "rw")) {
                 bytes.seek(offset);
                 int sound = bytes.read();
@@ -61,6 +61,11 @@ class BadDiskTest extends ClusterCase {
                 bytes.write(~sound);
             }
         }
+    }
+
+    private void corruptAndRepair(AckedObjects ledger, String prefix, int offset) throws IOException {
+        cluster().kill(1);
+        corrupt(cluster().data(1), prefix, offset);
         cluster().start(1);
         cluster().awaitSettled(PATIENCE);
         assertTrue(logOf(1).matches("(?s).*" + prefix + "\\d+ is corrupt.*"), logOf(1));
@@ -71,8 +76,8 @@ class BadDiskTest extends ClusterCase {
         awaitMembersAgree();
     }
 
-    private List<Path> files(String prefix) throws IOException {
-        try (Stream<Path> files = Files.list(cluster().data(1))) {
+    private static List<Path> files(Path data, String prefix) throws IOException {
+        try (Stream<Path> files = Files.list(data)) {
             return files.filter(file -> file.getFileName().toString().startsWith(prefix))
                     .toList();
         }

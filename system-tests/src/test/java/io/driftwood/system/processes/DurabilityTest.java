@@ -47,6 +47,37 @@ class DurabilityTest extends ClusterCase {
     }
 
     @Test
+    void aDiskThatIsOldCorruptOrLostFailsNoCall() throws IOException {
+        LocalCluster cluster = start(plan(3));
+        AckedObjects ledger =
+                closing(new AckedObjects(connect())).failingNoCall().start();
+        Path old = directory().resolve("old");
+        cluster.stop(1);
+        copy(cluster.data(1), old);
+        comeBack(ledger, 1);
+
+        cluster.stop(1);
+        LocalCluster.delete(cluster.data(1));
+        copy(old, cluster.data(1));
+        comeBack(ledger, 1);
+
+        cluster.stop(2);
+        BadDiskTest.corrupt(cluster.data(2), "log-", BadDiskTest.IN_A_LOGS_FIRST_BATCH);
+        comeBack(ledger, 2);
+
+        cluster.stop(3);
+        LocalCluster.delete(cluster.data(3));
+        comeBack(ledger, 3);
+        ledger.verify(connect());
+    }
+
+    private void comeBack(AckedObjects ledger, int number) {
+        cluster().start(number);
+        cluster().awaitSettled(PATIENCE);
+        ledger.awaitProgress();
+    }
+
+    @Test
     void anOldDiskAndALaggardDoNotOutvoteTheMemberThatHasTheWrites() throws IOException {
         Path memory = Files.createDirectory(directory().resolve("memory"));
         LocalCluster cluster = start(plan(3).nodeOptions("--anchors", memory.toString()));
