@@ -2,6 +2,31 @@
 
 **Decision.** Each change to a check since `c0f53b60`, and five earlier ones, was read by someone who had not written it. Where strictness had been lost it was put back, except where this says otherwise.
 
+## Changes since `6d3f2db9`
+
+Each was read by someone who had not written it, beside the check of that release.
+
+| check | verdict |
+|---|---|
+| `MachineFaults` replaces a lost domain at once | **Narrower, and restored.** No group then ran on two replicas for the rest of a storm. The replacement now waits until all heals, unless it would have come at once before. It can't be left out, since R15 allows no repair without it. One of `SimulationTest`'s 1,000 seeds meets this |
+| `DomainCheck` skips a founding's undescribed nodes | **Looser than it was meant to be, and restored.** The exemption is sound, since such a node's host is made up. But a member's demand was worked out only when its placement changed, so it outlasted the founding. In three of `RestoreOnSharedDomainsTest`'s four runs, 93 members were never judged again. They are now, and pass |
+| `LoadShedderTest` | **As strict.** The rule changed from a quarter of the deadline to two fifths, and the test still pins it to the tick. The other old case is unchanged, and six are new. `OverloadTest` lost nothing by that change |
+| `PlanInspection`, and the bench's audit | **As strict.** Each part is still read at its own shard and compared. A batch that fails is read again singly, and a part that was said to be gone counts as wrong even if it is then there. The pieces cover each page once. The reads have 30 s, but the audit never judged time |
+| `InheritanceTest`, and two of `OlderWritersTest` | **As strict.** Each move that they made is now refused, as 0.2.0's manual said, and they assert the refusal. Two of the moves that they now make would also pass if the record inherited, but those refusals, and the other keys, tell the two apart |
+| `FreedMemoryTest` | **Was looser, and is restored as far as it can be.** For a while it asked only that the helper had some task. It now counts what the kernel gets back, which is 0.91 of what was freed, since live neighbours share pages. Its bound of 0.6 would have let a sweep discard a third by itself, and is now 0.75 |
+| Torture's `KeptShipments` | **Stricter for what it is for.** No judgment changed, and it catches its planted bug again. But the cycles that it asks for no longer mark 13 million live references. The outside check's `World` still has those, beside every fault |
+
+Three checks were blind.
+
+| what | now |
+|---|---|
+| `tombstones-left-in-index` survived 400 seeds | It is scripted. `AddedIndexTest.aFinishedBuildLeavesNoTombstone` counts them in the index's own nodes, and catches it |
+| The bug planted in `map.expect` | It is `expected-key-not-guarded`, which had been put back. |
+| A seed that waited too long made no checks of safety | It now heals, audits and checks its histories, and what those find is its verdict (`World.despiteTimeOut`, `TimeOutTest`). |
+
+The outside judge let every call be 60 ms late. It now allows 2 ms for the client's timers, and a stall that the program has measured at the call's start or after its deadline. Its first run found [calls-end-a-tick-late](bugs/calls-end-a-tick-late.md).
+On crowded cores the measured stalls are tens of milliseconds, so there it says little. The changes in these two tables and this one have had no second reading.
+
 ## Changes since `c0f53b60`
 
 | check | verdict |

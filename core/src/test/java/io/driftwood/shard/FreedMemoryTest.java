@@ -71,7 +71,7 @@ class FreedMemoryTest implements MemoryHelper {
             catchUp();
             long givenBack = before - residentBytes();
             // Each of two members has freed half. Live neighbours share some pages, and the JVM's own memory moves too.
-            assertTrue(givenBack >= 0.6 * Long.BYTES * LONGS * OBJECTS, givenBack + " bytes, of two members");
+            assertTrue(givenBack >= 0.75 * Long.BYTES * LONGS * OBJECTS, givenBack + " bytes, of two members");
             assertEquals(digest, rig.leader.digest());
         }
     }

@@ -3,10 +3,13 @@ package io.driftwood.embedded;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.driftwood.client.Driftwood;
 import io.driftwood.client.PartlyDoneException;
+import io.driftwood.client.Ref;
+import io.driftwood.client.Scope;
 import io.driftwood.client.View;
 import io.driftwood.client.collections.HeapEntry;
 import io.driftwood.client.collections.HeapMap;
@@ -19,6 +22,7 @@ import io.driftwood.client.typed.Schema;
 import io.driftwood.client.typed.TypedScope;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -113,6 +117,42 @@ class AddedIndexTest {
                                 .toList());
             }
         }
+    }
+
+    /** B6. Searches pass over a tombstone, so only the index's own nodes show one that is left. */
+    @Test
+    void aFinishedBuildLeavesNoTombstone(Driftwood heap) {
+        Schema schema = Schema.declare(heap, Crate.class);
+        Index<Crate, Byte> bySmallWeight = Index.on("small", Byte.class, "weight");
+        try (var map = HeapSortedMap.create(schema, Integer.class, Crate.class);
+                TypedScope scope = schema.in(heap.scope(PATIENCE))) {
+            Runnable build = () -> HeapSortedMap.open(schema, map.ref(), Integer.class, Crate.class, bySmallWeight)
+                    .close();
+            scope.update(tx -> IntStream.range(0, 300).forEach(key -> map.put(tx, key, new Crate(key, key / 3))));
+            map.put(scope, 300, new Crate(0, Byte.MAX_VALUE + 1));
+            assertThrows(PartlyDoneException.class, build::run);
+            Ref index = requireNonNull(scope.raw().getRef(map.ref(), 1));
+            // A build may fail before it has had the first leaf's writers keep the index.
+            for (int key = 0; tombstonesUnder(scope.raw(), index, index) == 0; key++) {
+                assertThrows(PartlyDoneException.class, build::run);
+                assertNotNull(map.remove(scope, key), "no removal has left a tombstone");
+            }
+            map.remove(scope, 300);
+            build.run();
+            assertEquals(index, scope.raw().getRef(map.ref(), 1));
+            assertEquals(0, tombstonesUnder(scope.raw(), index, index));
+        }
+    }
+
+    /** A tombstone is a reference to the index's root. */
+    private static int tombstonesUnder(Scope scope, Ref node, Ref root) {
+        View view = scope.read(node);
+        if (view.type() != scope.read(root).type()) return 0;
+        return IntStream.range(0, view.refCount())
+                .mapToObj(view::getRef)
+                .filter(Objects::nonNull)
+                .mapToInt(child -> child.equals(root) ? 1 : tombstonesUnder(scope, child, root))
+                .sum();
     }
 
     @Test

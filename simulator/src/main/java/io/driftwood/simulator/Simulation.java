@@ -172,9 +172,9 @@ public final class Simulation {
             releaseHold();
         }
         ReclamationCheck underLoad = collectUnderLoad("cycles do not complete under load");
-        audit();
+        auditInAnyCase(this::audit);
         underLoad.judge(Set.of());
-        if (world.violation() == null) workload.checkHistories();
+        world.despiteTimeOut(workload::checkHistories);
         collectTheRest();
         await("placement never comes to rest", cluster::isAtRest);
         if (race != null) stage(race);
@@ -189,14 +189,8 @@ public final class Simulation {
         playADiskScene();
         if (plan.faults().contains(FaultKind.LOST_MAJORITY)) loseMajority();
         if (shadows.hasHold()) releaseHold();
-        if (world.violation() != null) return;
-        world.log("THE LOAD STOPS");
-        programs.stop();
-        await("a call never ends", () -> evictTheDead() && programs.isIdle());
-        await("a lock or a delivery is left", () -> evictTheDead() && shadows.haveNoTransactions());
-        if (world.violation() == null) programs.audit();
-        await("the audit makes no progress", programs::isAudited);
-        if (world.violation() == null) programs.checkHistory();
+        auditInAnyCase(() -> audit(programs));
+        world.despiteTimeOut(programs::checkHistory);
         if (world.violation() == null) programs.closeCollections();
         await("garbage stays", () -> evictTheDead() && programs.isGarbageGone(oracle, shadows));
         if (world.violation() == null) programs.checkNothingElseIsKept(shadows);
@@ -398,8 +392,28 @@ public final class Simulation {
         return reads;
     }
 
+    /** A cluster that is slow may have lost something too, and that would be the worse news. */
+    private void auditInAnyCase(Runnable audit) {
+        boolean wasCutShort = world.violation() != null;
+        world.despiteTimeOut(() -> {
+            if (wasCutShort) {
+                cluster.onCycle(_ -> {});
+                injector.heal();
+            }
+            audit.run();
+        });
+    }
+
+    private void audit(CollectionsWorkload programs) {
+        world.log("THE LOAD STOPS");
+        programs.stop();
+        await("a call never ends", () -> evictTheDead() && programs.isIdle());
+        await("a lock or a delivery is left", () -> evictTheDead() && shadows.haveNoTransactions());
+        if (world.violation() == null) programs.audit();
+        await("the audit makes no progress", programs::isAudited);
+    }
+
     private void audit() {
-        if (world.violation() != null) return;
         world.log("THE LOAD STOPS");
         workload.stop();
         await("a call never ends", workload::isIdle);
@@ -467,7 +481,7 @@ public final class Simulation {
         long endNs = world.nowNs() + PATIENCE_NS;
         while (world.violation() == null && !goal.getAsBoolean()) {
             if (world.nowNs() - excusedNs.getAsLong() >= endNs)
-                world.fail(complaint, cluster.describe() + workload.describe());
+                world.timedOut(complaint, cluster.describe() + workload.describe());
             world.runFor(LOOK_EVERY_NS);
         }
     }

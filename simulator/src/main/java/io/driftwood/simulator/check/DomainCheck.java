@@ -45,8 +45,9 @@ public final class DomainCheck {
     /**
      * @param levels those at which a member's placement is spread
      * @param sinceIndex what it knew to be committed when they last changed, which it may have judged by the former ones
+     * @param lacksASite whether the levels must be worked out again, though the placement stays the same
      */
-    private record Demand(GroupPlacement placement, List<Site.Level> levels, long sinceIndex) {}
+    private record Demand(GroupPlacement placement, List<Site.Level> levels, long sinceIndex, boolean lacksASite) {}
 
     /** The ends only ever advance, so to note or judge the same entry again would change nothing. */
     private static final class Replica {
@@ -155,12 +156,12 @@ public final class DomainCheck {
             }
             Replica member = member(id);
             Demand demand = member.demand;
-            if (demand == null || demand.placement != placement) {
+            if (demand == null || demand.placement != placement || demand.lacksASite) {
                 List<Site.Level> levels = spreadLevels(placement, node.map());
                 long sinceIndex = demand != null && demand.levels.equals(levels)
                         ? demand.sinceIndex
                         : group.committed().index();
-                demand = new Demand(placement, levels, sinceIndex);
+                demand = new Demand(placement, levels, sinceIndex, lacksASite(placement, node.map()));
                 member.demand = demand;
                 member.judged = null;
             }
@@ -192,14 +193,18 @@ public final class DomainCheck {
         return end.term() != committed.term() ? end.term() > committed.term() : end.index() >= committed.index();
     }
 
+    /** The plan of a restore lists each node with no memory and on a host of its own, until it has described itself. */
+    private static boolean lacksASite(GroupPlacement placement, ClusterMap map) {
+        return map.ancestry().isFounding() && nodesOf(placement, map).anyMatch(node -> node.memoryLimitBytes() == 0);
+    }
+
+    private static Stream<NodeEntry> nodesOf(GroupPlacement placement, ClusterMap map) {
+        return placement.nodes().stream().flatMap(node -> Stream.ofNullable(map.node(node)));
+    }
+
     private static List<Site.Level> spreadLevels(GroupPlacement placement, ClusterMap map) {
-        List<NodeEntry> nodes = placement.nodes().stream()
-                .flatMap(node -> Stream.ofNullable(map.node(node)))
-                .toList();
-        // The plan of a restore lists each node with no memory and on a host of its own, until it has described itself.
-        if (map.ancestry().isFounding() && nodes.stream().anyMatch(node -> node.memoryLimitBytes() == 0))
-            return List.of();
-        List<Site> sites = nodes.stream().map(NodeEntry::site).toList();
+        if (lacksASite(placement, map)) return List.of();
+        List<Site> sites = nodesOf(placement, map).map(NodeEntry::site).toList();
         return Stream.of(Site.Level.values())
                 .filter(level -> {
                     List<String> names =

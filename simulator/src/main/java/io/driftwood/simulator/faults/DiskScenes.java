@@ -165,7 +165,7 @@ public final class DiskScenes {
             int pageBytes = cluster.tuning().storage().pageBytes();
             if (!runUntil(world, isMended, PATIENCE_NS)
                     && !runUntil(world, isMended, 2 * machine.disk().readingAllNs(pageBytes)))
-                world.fail("damage under a running node is not mended", machine + cluster.describe());
+                world.timedOut("damage under a running node is not mended", machine + cluster.describe());
         }
         if (random.chance(25)) loseAnEndRecord(machines.getLast());
         cluster.machines().forEach(machine -> machine.crash(true));

@@ -128,6 +128,7 @@ public final class FaultInjector {
     public void heal() {
         raging = false;
         active.healAll();
+        machines.replaceLostDomain();
         askedOperator.waitAfresh();
         net.profile(NetworkProfile.fair(latencyNs));
     }

@@ -39,6 +39,9 @@ final class MachineFaults {
     /** Its node is running, and may not have noticed. */
     private @Nullable Machine rotting;
 
+    /** It was the last of its domain, which stays lost until the storm is over. */
+    private @Nullable Machine unreplaced;
+
     private int stopping;
     private int added;
 
@@ -193,6 +196,7 @@ final class MachineFaults {
         boolean isLastSeed = cluster.machines().stream()
                 .noneMatch(other ->
                         other != victim && cluster.seeds().contains(other.host().address()));
+        if (unreplaced != null) return false;
         if (!isReplacedInTime || isLastSeed || stopping > 0 || added >= MAX_ADDED || !mayLoseDisk(victim)) return false;
         if (cluster.machines().stream().anyMatch(machine -> machine.node() == null)) return false;
         world.log("FAULT: " + victim + " is gone for good");
@@ -200,11 +204,22 @@ final class MachineFaults {
         awaitsReplacement = true;
         // The directory will not overfill the nodes that are left.
         boolean isCramped = cluster.tuning().memoryLimitBytes() < 1 << 20;
-        if (cluster.machines().size() < 3 || isCramped || random.chance(30) || cluster.hasLostDomainOf(victim)) {
-            added++;
-            world.log("FAULT: " + cluster.replaceMachine(victim) + " joins");
-        }
+        if (cluster.machines().size() < 3 || isCramped || random.chance(30)) replace(victim);
+        else if (cluster.hasLostDomainOf(victim)) unreplaced = victim;
         return true;
+    }
+
+    /** R15. No repair can end without it. */
+    void replaceLostDomain() {
+        if (unreplaced == null) return;
+        world.count("domains: one is lost for the rest of a storm");
+        replace(unreplaced);
+        unreplaced = null;
+    }
+
+    private void replace(Machine gone) {
+        added++;
+        world.log("FAULT: " + cluster.replaceMachine(gone) + " joins");
     }
 
     boolean join() {

@@ -57,7 +57,7 @@ public final class StopScenes {
         stop(stopped);
         mend.run();
         if (!runUntil(() -> cluster.leaderOf(shard) != null))
-            world.fail("a graceful stop does more harm than a crash", "shard " + shard + cluster.describe());
+            world.timedOut("a graceful stop does more harm than a crash", "shard " + shard + cluster.describe());
     }
 
     private void stoppedOneReturns(int shard, Machine stopped, Machine away) {
@@ -66,7 +66,7 @@ public final class StopScenes {
         stop(stopped);
         stopped.start();
         if (!runUntil(() -> cluster.leaderOf(shard) != null))
-            world.fail("a graceful restart waits for an absent node", "shard " + shard + cluster.describe());
+            world.timedOut("a graceful restart waits for an absent node", "shard " + shard + cluster.describe());
         mend.run();
     }
 
@@ -79,7 +79,7 @@ public final class StopScenes {
         first.start();
         second.start();
         if (!runUntil(() -> cluster.leaderOf(shard) != null))
-            world.fail("two graceful restarts wait for an absent node", "shard " + shard + cluster.describe());
+            world.timedOut("two graceful restarts wait for an absent node", "shard " + shard + cluster.describe());
         mend.run();
         world.runFor(3 * SECOND);
         runWithout(first, second);
@@ -98,7 +98,7 @@ public final class StopScenes {
         world.runFor(8 * cluster.tuning().replication().electionNs());
         restarted.start();
         if (!runUntil(() -> cluster.leaderOf(shard) != null))
-            world.fail("a restart waits for a cut link", "shard " + shard + cluster.describe());
+            world.timedOut("a restart waits for a cut link", "shard " + shard + cluster.describe());
         mend.run();
     }
 
@@ -129,7 +129,7 @@ public final class StopScenes {
     private void stop(Machine machine) {
         world.runFor(random.below(SECOND));
         machine.stop(() -> {});
-        if (!runUntil(() -> machine.node() == null)) world.fail("a graceful stop never ends", machine.toString());
+        if (!runUntil(() -> machine.node() == null)) world.timedOut("a graceful stop never ends", machine.toString());
         world.runFor(8 * cluster.tuning().replication().electionNs());
     }
 

@@ -89,7 +89,7 @@ public final class HoldScene {
     private void repeat(String complaint, BooleanSupplier isDone, Runnable ask) {
         long endNs = world.nowNs() + PATIENCE_NS;
         while (world.violation() == null && !isDone.getAsBoolean()) {
-            if (world.nowNs() >= endNs) world.fail(complaint, cluster.describe());
+            if (world.nowNs() >= endNs) world.timedOut(complaint, cluster.describe());
             ask.run();
             world.runFor(200 * MS);
         }

@@ -24,6 +24,7 @@ public final class World {
     private long scheduled;
     private long hash;
     private @Nullable InvariantViolation violation;
+    private boolean hasOnlyTimedOut;
 
     private record Event(long atNs, long order, Runnable task) implements Comparable<Event> {
         @Override
@@ -98,6 +99,35 @@ public final class World {
         if (violation != null) return;
         violation = new InvariantViolation(kind, detail, nowNs, null);
         log("VIOLATION: " + kind + ": " + detail);
+    }
+
+    /** Fails for a wait that has lasted too long. That says nothing of safety, which can {@linkplain #despiteTimeOut still be checked}. */
+    public void timedOut(String kind, String detail) {
+        if (violation == null) hasOnlyTimedOut = true;
+        fail(kind, detail);
+    }
+
+    /** Runs checks unless something worse than a time-out has ended the run. What they find replaces it, unless that is another. */
+    public void despiteTimeOut(Runnable checks) {
+        InvariantViolation timeOut = violation;
+        if (timeOut == null) checks.run();
+        if (timeOut == null || !hasOnlyTimedOut) return;
+        violation = null;
+        hasOnlyTimedOut = false;
+        try {
+            checks.run();
+        } catch (RuntimeException | AssertionError crash) {
+            crashed(crash);
+        }
+        InvariantViolation found = violation;
+        hasOnlyTimedOut |= found == null;
+        violation = found == null || hasOnlyTimedOut
+                ? timeOut
+                : new InvariantViolation(
+                        found.kind(),
+                        found.detail() + "\n  Before that, " + timeOut.kind(),
+                        found.atNs(),
+                        found.cause());
     }
 
     public void crashed(Throwable crash) {
