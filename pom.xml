@@ -34,6 +34,7 @@
     <module>cli</module>
     <module>build</module>
     <module>system-tests</module>
+    <module>tools/outside</module>
   </modules>
 
   <properties>

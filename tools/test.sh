@@ -72,7 +72,7 @@ test_module() {
 # each_module OPTION... starts a part for each module that has no parts of its own.
 each_module() {
   local module niceness heap_mib jvm
-  for module in $(sed -n 's|.*<module>\(.*\)</module>|\1|p' "$root/pom.xml" | grep -vxE 'embedded|system-tests'); do
+  for module in $(sed -n 's|.*<module>\(.*\)</module>|\1|p' "$root/pom.xml" | grep -vxE 'embedded|system-tests|tools/outside'); do
     case " $IN_VIRTUAL_TIME " in *" $module "*) niceness=10 ;; *) niceness=0 ;; esac
     # Left to itself, each of these JVMs soon fills a quarter of the machine's memory with garbage.
     heap_mib=$((cores > 16 ? 192 * cores : 3072))
@@ -129,9 +129,10 @@ python_package() {
   python3 -c 'import mypy, pytest, setuptools' 2>/dev/null && command -v ruff >/dev/null ||
     fail "this needs Python 3.11 with its tools: pip install setuptools ruff mypy pytest"
   cd "$root/python"
-  ruff check --no-cache . ../deploy/test
-  ruff format --no-cache --check . ../deploy/test
+  ruff check --no-cache . ../deploy/test ../tools/outside
+  ruff format --no-cache --check . ../deploy/test ../tools/outside
   python3 -m mypy --cache-dir=/dev/null
+  (cd ../tools/outside && python3 -m mypy --cache-dir=/dev/null && python3 test_judge.py)
   installed=$(mktemp -d)
   # shellcheck disable=SC2064
   trap "rm -rf '$installed'" EXIT

@@ -9,8 +9,8 @@ def call(id, load, op, start, end, outcome="done", **fields):
 
 
 class Case(unittest.TestCase):
-    def findings(self, calls, faults=(), statuses=(), events=()):
-        record = types.SimpleNamespace(faults=faults, statuses=statuses, events=events, stalls=collections.defaultdict(list), run={}, audit=None, calls=sorted(calls, key=lambda c: c["start"]))
+    def findings(self, calls, faults=(), statuses=(), events=(), lags=()):
+        record = types.SimpleNamespace(faults=faults, statuses=statuses, events=events, stalls=collections.defaultdict(list), lags=collections.defaultdict(lambda: lags), run={}, audit=None, calls=sorted(calls, key=lambda c: c["start"]))
         return list(Judge(record).findings)
 
     def passes(self, *calls, **rest):
@@ -258,8 +258,16 @@ def fault(name, seconds=20, **notes):
 
 class Waits(Case):
     def test_a_call_ends_by_its_deadline(self):
-        self.passes(use(1, 0, DEADLINE + 50_000))
-        self.breaks("D55", "deadline", use(1, 0, DEADLINE + 70_000))
+        self.passes(use(1, 0, DEADLINE + 1_000))
+        self.breaks("D55", "deadline", use(1, 0, DEADLINE + 5_000))
+
+    def test_only_a_stall_that_can_have_delayed_its_end_excuses_it(self):
+        stalled = lambda at, lag: [dict(start=start, end=start + 50_000, lag=lag * (start == at)) for start in range(0, 4 * S, 50_000)]
+        late = use(1, 0, DEADLINE + 30_000)
+        self.passes(late, lags=stalled(DEADLINE, 29_000))
+        self.passes(late, lags=stalled(0, 29_000))
+        for at, lag in (DEADLINE, 20_000), (S, 50_000), (DEADLINE + 50_000, 50_000):
+            self.breaks("D55", "deadline", late, lags=stalled(at, lag))
 
     def test_no_load_notices_the_fault_of_one_node(self):
         slow, refused = call(1, "ledger", "transfer", 0, 1.1 * S), call(1, "ledger", "transfer", 0, 1, "refused")
