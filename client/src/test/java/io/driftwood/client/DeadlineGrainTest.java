@@ -4,7 +4,6 @@ import static io.driftwood.client.Stage.failure;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.driftwood.testing.KnownBug;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -29,7 +28,6 @@ class DeadlineGrainTest extends ChannelCase {
     }
 
     @Test
-    @KnownBug("calls-end-a-tick-late")
     void atOnce() {
         assertEachEndsWithin(1);
     }

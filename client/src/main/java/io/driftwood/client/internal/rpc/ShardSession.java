@@ -136,6 +136,7 @@ public final class ShardSession implements LeaderLocator.Pinger {
         if (request.endsLocks()) sessions.inFlight.heldLocks();
         queues.add(request);
         wake();
+        sessions.checkDeadlinesAt(request.deadlineNs);
         return null;
     }
 
@@ -522,6 +523,7 @@ public final class ShardSession implements LeaderLocator.Pinger {
 
     void checkDeadlines() {
         if (loop.now() - nextDeadlineNs >= 0 && hasRequests()) enforceDeadlines();
+        if (hasRequests()) sessions.checkDeadlinesAt(nextDeadlineNs);
     }
 
     private boolean anyListener(Predicate<SessionListener> test) {

@@ -33,6 +33,7 @@ public final class ShardSessions {
     private static final long TICK_NS_PER_SESSION = MS / 8;
 
     private static final long MAX_TICK_NS = 50 * MS;
+    private static final long MIN_DEADLINE_GAP_NS = MS;
     private static final int MIN_SHARE_BYTES = 256 << 10;
     private static final long LONG_TURN_NS = 30 * MS;
 
@@ -73,6 +74,12 @@ public final class ShardSessions {
     private final Set<Link> rerouted = new LinkedHashSet<>();
     private @Nullable OutcomeHandler handler;
     private boolean ticking;
+
+    // The timer for a deadline that may come before the next tick. An earlier one replaces it.
+    private boolean isDeadlineTimed;
+    private long deadlineTimerNs;
+    private long checkedDeadlinesNs;
+
     private boolean inTurn;
     private long lookedNs;
     private long ranNs;
@@ -112,6 +119,7 @@ public final class ShardSessions {
         this.loop = loop;
         this.encoder = encoder;
         this.locators = locators;
+        checkedDeadlinesNs = loop.now() - MIN_DEADLINE_GAP_NS;
         shedder = new LoadShedder(loop.now());
         shortages = new KnownShortages(loop);
         rollCall = new RollCall(loop, this, encoder.seen);
@@ -285,6 +293,23 @@ public final class ShardSessions {
         for (int i = 0; i < watched.size(); i++) watched.get(i).checkDeadlines();
         loop.readClock();
         lookedNs = loop.now();
+    }
+
+    /** R6. Each tick looks at every session's next deadline, so only one that is near needs a timer. */
+    void checkDeadlinesAt(long deadlineNs) {
+        if (deadlineNs - loop.now() > MAX_TICK_NS) return;
+        long atNs = deadlineNs - checkedDeadlinesNs < MIN_DEADLINE_GAP_NS
+                ? checkedDeadlinesNs + MIN_DEADLINE_GAP_NS
+                : deadlineNs;
+        if (isDeadlineTimed && atNs - deadlineTimerNs >= 0) return;
+        isDeadlineTimed = true;
+        deadlineTimerNs = atNs;
+        loop.after(atNs - loop.now(), () -> {
+            if (!isDeadlineTimed || deadlineTimerNs != atNs) return;
+            isDeadlineTimed = false;
+            checkedDeadlinesNs = loop.now();
+            for (int i = 0; i < watched.size(); i++) watched.get(i).checkDeadlines();
+        });
     }
 
     private void tick() {
