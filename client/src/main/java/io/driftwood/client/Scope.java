@@ -1,5 +1,6 @@
 package io.driftwood.client;
 
+import io.driftwood.client.internal.threads.BlockingCalls;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -9,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,6 +79,11 @@ public final class Scope implements AutoCloseable {
         if (async.sharedDeadlineNs != null) return this;
         long deadlineNs = engine.deadline(async.timeoutNs());
         return new Scope(owner, async.timeoutNs(), () -> deadlineNs);
+    }
+
+    /** For such a call that blocks. Its thread can then find its steps, should they wait behind the application's blocked callbacks. */
+    public <T extends @Nullable Object> T blockFor(Supplier<T> steps) {
+        return BlockingCalls.<T>enclose(steps);
     }
 
     /**

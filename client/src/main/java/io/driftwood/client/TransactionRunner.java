@@ -14,17 +14,14 @@ final class TransactionRunner {
     /** Every attempt's body runs on the caller's thread. */
     static <T extends @Nullable Object> T run(Attempt<T> first, Function<Transaction, T> body) {
         first.engine.checkMayBlock();
-        Object outer = BlockingCalls.started();
         CompletableFuture<Void> ended = new CompletableFuture<>();
         first.engine.report(CallListener.Kind.TRANSACTION, ended, first.leases::idleNs);
-        BlockingCalls.workFor(BlockingCalls.enclosing());
         try {
-            return runAttempts(first, body);
+            return BlockingCalls.<T>enclose(() -> runAttempts(first, body));
         } catch (RuntimeException | Error thrown) {
             ended.completeExceptionally(thrown);
             throw thrown;
         } finally {
-            BlockingCalls.workFor(outer);
             first.leases.releaseAll();
             ended.complete(null);
         }

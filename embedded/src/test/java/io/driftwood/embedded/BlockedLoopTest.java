@@ -17,7 +17,9 @@ import io.driftwood.client.OutcomeUnknownException;
 import io.driftwood.client.Ref;
 import io.driftwood.client.RefusedException;
 import io.driftwood.client.Scope;
+import io.driftwood.client.collections.HeapMap;
 import io.driftwood.client.typed.Schema;
+import io.driftwood.client.typed.TypedScope;
 import io.driftwood.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -213,6 +215,22 @@ class BlockedLoopTest {
     void evenIfTheyAreSeveral(Driftwood heap) {
         try (var _ = new PinnedCarriers()) {
             assertTimeoutPreemptively(Duration.ofSeconds(6), () -> HeldLoop.callBehind(heap, 4000, this::block, true));
+        }
+    }
+
+    @Test
+    void orAreThoseOfACallOnAMap(Driftwood heap) {
+        Schema schema = Schema.declare(heap, Berth.class);
+        try (var map = HeapMap.create(schema, Long.class, Berth.class);
+                TypedScope scope = schema.in(heap.scope(Duration.ofSeconds(20)));
+                var _ = new PinnedCarriers()) {
+            map.put(scope, 1L, new Berth(7));
+            // Once a loop has been taken over twice, each answer joins the queue behind the callbacks that have come
+            // before it.
+            var _ = HeldLoop.futureBehind(heap, 2, this::block);
+            blocked.acquireUninterruptibly(2);
+            var _ = HeldLoop.futureBehind(heap, 4000, this::block);
+            assertEquals(new Berth(7), map.get(scope, 1L));
         }
     }
 

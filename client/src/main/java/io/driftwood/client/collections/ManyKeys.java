@@ -55,7 +55,7 @@ record ManyKeys<K, V>(Pace pace, OpenedMap<V> map, Name name) {
                         (round, first) -> {
                             if (first > 0 && Parts.isOutOfTime(context))
                                 return failedFuture(Parts.outOfTime(first, keys.size()));
-                            return pace.after(name.readAsync(
+                            return pace.afterReading(name.readAsync(
                                             context, () -> map.reader().readAll(pace, context, round, path)))
                                     .thenAccept(values -> {
                                         for (int i = 0; i < values.size(); i++) {

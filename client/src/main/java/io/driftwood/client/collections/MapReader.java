@@ -58,14 +58,14 @@ final class MapReader<V> {
     }
 
     CompletableFuture<@Nullable Snapshot<V>> read(Pace pace, Context context, byte[] key, ReadPath path) {
-        return pace.after(view(context, key, path))
+        return pace.afterReading(view(context, key, path))
                 .<@Nullable Snapshot<V>>thenCompose(value -> decode(pace, context, value));
     }
 
     /** Gives a value or null for each key. */
     CompletableFuture<List<@Nullable Snapshot<V>>> readAll(
             Pace pace, Context context, List<byte[]> keys, ReadPath path) {
-        return pace.after(Parts.<@Nullable View>all(keys.stream().map(key -> view(context, key, path))))
+        return pace.afterReading(Parts.<@Nullable View>all(keys.stream().map(key -> view(context, key, path))))
                 .thenCompose(values ->
                         Parts.<@Nullable Snapshot<V>>all(values.stream().map(value -> decode(pace, context, value))));
     }

@@ -142,12 +142,12 @@ final class MapWriter<V> {
 
         CompletableFuture<@Nullable Handle<V>> tryBatch() {
             if (batches++ == MAX_BATCHES || !indexes.areNone()) return transactOrLighten();
-            return pace.after(tree.route(source, key)).<@Nullable Handle<V>>thenCompose(route -> {
+            return pace.afterReading(tree.route(source, key)).<@Nullable Handle<V>>thenCompose(route -> {
                 Ref leaf = route.node();
                 if (isCramped(leaf) && !value.isRemoval()) return transactOrLighten();
                 if (!write.replaces() || tree.schema.isFlat(value.requireRecord())) return sendBatch(leaf);
                 // The shard cannot see into nested values, so only a key that is absent can be given one unread.
-                return pace.after(tree.lookUp(source, key, null))
+                return pace.afterReading(tree.lookUp(source, key, null))
                         .<@Nullable Handle<V>>thenCompose(
                                 found -> found.value() == null ? sendBatch(leaf) : transactOrLighten());
             });
@@ -174,7 +174,7 @@ final class MapWriter<V> {
                     .<@Nullable Handle<V>>thenCompose(failure -> {
                         if (failure == null) return completedFuture(displaced.get());
                         if (failure instanceof ConflictException)
-                            return pace.after(tree.lookUp(source, key, null))
+                            return pace.afterReading(tree.lookUp(source, key, null))
                                     .<@Nullable Handle<V>>thenCompose(this::afterConflict);
                         // The shard may have filled up since the cluster's map was last heard.
                         if (failure instanceof HeapFullException && isCramped(leaf)) return tryBatch();

@@ -31,7 +31,9 @@ record Name(@Nullable NamedRoot root) {
     /** The call must write in the context that it is given. */
     <T extends @Nullable Object> T write(Context context, Function<Context, T> call) {
         NamedRoot toCheck = toCheckIn(context);
-        return toCheck == null ? call.apply(context) : ((TypedScope) context).<T>writeUnder(toCheck, call);
+        return Parts.<T>blockFor(
+                context,
+                () -> toCheck == null ? call.apply(context) : ((TypedScope) context).<T>writeUnder(toCheck, call));
     }
 
     <T extends @Nullable Object> CompletableFuture<T> writeAsync(
@@ -47,11 +49,11 @@ record Name(@Nullable NamedRoot root) {
 
     <T extends @Nullable Object> T read(Context context, Supplier<T> call) {
         NamedRoot toCheck = toCheckIn(context);
-        if (toCheck == null) return call.get();
+        if (toCheck == null) return Parts.<T>blockFor(context, call);
         TypedScope scope = (TypedScope) context;
         T found;
         try {
-            found = call.get();
+            found = Parts.<T>blockFor(context, call);
         } catch (RefusedException | ExpiredException | ClosedException | IllegalStateException noAnswer) {
             throw noAnswer;
         } catch (RuntimeException answer) {

@@ -33,7 +33,16 @@ record Pace(Driftwood heap, boolean blocks) {
 
     /** Returns the same future. */
     <T extends @Nullable Object> CompletableFuture<T> after(CompletableFuture<T> step) {
-        if (blocks && !step.isDone()) heap.awaitStep(step.handle((value, failure) -> true), true);
+        return after(step, true);
+    }
+
+    /** The same for a step of a call that has changed nothing so far. */
+    <T extends @Nullable Object> CompletableFuture<T> afterReading(CompletableFuture<T> step) {
+        return after(step, false);
+    }
+
+    private <T extends @Nullable Object> CompletableFuture<T> after(CompletableFuture<T> step, boolean mayWrite) {
+        if (blocks && !step.isDone()) heap.awaitStep(step.handle((value, failure) -> true), mayWrite);
         return step;
     }
 

@@ -136,6 +136,11 @@ final class Parts {
         return caller instanceof TypedScope scope ? scope.forOneCall() : caller;
     }
 
+    /** Makes a call that blocks. A transaction is one already. */
+    static <T extends @Nullable Object> T blockFor(Context context, Supplier<T> steps) {
+        return context instanceof TypedScope scope ? scope.raw().<T>blockFor(steps) : steps.get();
+    }
+
     /** For a scope that is for one call. A request that began now could still be answered, and so could the next. */
     static boolean isOutOfTime(Context context) {
         return context instanceof TypedScope scope && scope.raw().deadline().toMillis() == 0;

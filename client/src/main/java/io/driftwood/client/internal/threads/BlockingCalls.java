@@ -1,5 +1,6 @@
 package io.driftwood.client.internal.threads;
 
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,7 +11,7 @@ public final class BlockingCalls {
     /** A call is a plain object, so one that is left here keeps no class loader. */
     private static final ThreadLocal<@Nullable Object> CURRENT = new ThreadLocal<>();
 
-    /** The calls that a transaction's body makes are part of it. */
+    /** The calls that a transaction's body makes are part of it, and so are a collection's. */
     private static final class Enclosing {}
 
     private BlockingCalls() {}
@@ -30,8 +31,15 @@ public final class BlockingCalls {
         return call;
     }
 
-    public static Object enclosing() {
-        return new Enclosing();
+    /** Makes a call of several steps, all of which get its mark. */
+    public static <T extends @Nullable Object> T enclose(Supplier<T> steps) {
+        Object outer = started();
+        CURRENT.set(new Enclosing());
+        try {
+            return steps.get();
+        } finally {
+            CURRENT.set(outer instanceof Enclosing ? outer : null);
+        }
     }
 
     /** Returns the one that it was working for, which must be put back. */
