@@ -662,7 +662,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 
 | id | what went wrong | |
 |---|---|---|
-| [calls-end-a-tick-late](calls-end-a-tick-late.md) | a call that has no answer ends up to 10 ms after its deadline | **open** |
+| [calls-end-a-tick-late](calls-end-a-tick-late.md) | a call that has no answer ends up to 10 ms after its deadline | fixed |
 | [checked-import-fails](checked-import-fails.md) | `import --check` passed a file that the import then stopped in | fixed |
 | [deleted-map-stays-while-open](deleted-map-stays-while-open.md) | a deleted map stays for as long as any program has it open and does not call it | fixed |
 | [derived-index-fails-on-old-backup](derived-index-fails-on-old-backup.md) | a search by a derived index in a backup of 0.1.0 threw `NullPointerException` | fixed |

@@ -1,6 +1,6 @@
 # calls-end-a-tick-late: a call that has no answer ends up to 10 ms after its deadline
 
-**Status.** Open. Release 0.2.0 has it too.
+**Status.** Fixed in 0.3.0.
 
 **Found by** the outside check, in its first run after its judge stopped excusing 60 ms (seed 79001, `kill_majority`).
 
@@ -8,6 +8,8 @@
 
 **Cause.** `ShardSession` looks at its deadlines in each tick of `ShardSessions`. That comes every 10 ms, and every 50 in a program with work at 400 shards.
 
-**Fix.** None has been tried. One timer for a session's earliest deadline, when that falls before the next tick, should do. It would have to go through a long queue no more often than now, and it changes every seed's schedule.
+**Fix.** A loop has one timer for the earliest deadline that may fall before its next tick. It fires at most once a millisecond, and a long queue is still gone through less often, by a microsecond for each request.
 
-**Test.** `DeadlineGrainTest.atOnce` is expected to fail, and `withinATick` bounds the bug.
+**Test.** `DeadlineGrainTest.atOnce`.
+
+**Cost.** About one more timer a second for each busy shard, which was not measured. An answer that comes just after the deadline is no longer taken.
