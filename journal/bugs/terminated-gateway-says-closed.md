@@ -10,6 +10,8 @@
 
 **Fix.** Once the JVM is exiting, the gateway closes its output in place of reporting a failure. Python takes that for its death. The hook stays, since it sends the acknowledgements that are owed, and leaves the cluster. A second hook that silenced the pipes would race with that one, and with those of open views.
 
+The first version still wrote the failure, to an output that it took for closed. A second `close` returns before the first has ended, so an independent check saw `ClosedError` in 2 of about 225 signals. No test of ours is likely to meet that race.
+
 **Test.** `test_a_write_that_a_dead_gateway_had_is_unknown_and_its_numbers_name_nothing`, with SIGTERM.
 
 **Cost.** None.

@@ -128,7 +128,10 @@ final class Pipes {
     void fail(@Nullable Object id, int code, String message, @Nullable Map<String, ?> data) {
         // A signal closes the clients as the JVM exits. To the caller that is the gateway's death, and no close of its
         // own.
-        if (isJvmExiting()) hangUp();
+        if (isJvmExiting()) {
+            hangUp();
+            return;
+        }
         send(json -> {
             json.writePOJOField("id", id);
             json.writeObjectFieldStart("error");
