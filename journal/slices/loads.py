@@ -6,7 +6,6 @@ processor time, and the three longest after the first 90 s.
 import json
 import os
 import pathlib
-import re
 import shutil
 import subprocess
 import sys
@@ -46,7 +45,8 @@ for name, (top, bench) in runs.items():
         print(name, *(f"{report[key]:.5g}" if isinstance(report.get(key), float) else report.get(key) for key in KEYS), "stolen", report["machine"].get("stolen_ms"))
         if name == "cold":
             seconds = report["timeline"]
-            print(" limit:", *re.findall(r"The limit is (.{,26})", (top / "out").read_text())[:3], sep="|")
+            for kind in report.get("failures", {}).get("kinds", [])[:5]:
+                print("", kind["failed"], kind["kind"].replace("more is being asked of shard N than can be done in time. ", "")[:70])
             print(" done/missed, k:", *(f"{s['replans'] // 1000}/{s['missed'] // 1000}" for s in seconds[:12] + seconds[12::max(3, SECONDS // 12)]))
     turns = [line.split() for log in top.glob("*.log") for line in log.read_text().splitlines() if line.startswith("PROBE")]
     turns.sort(key=lambda turn: -int(turn[4]))

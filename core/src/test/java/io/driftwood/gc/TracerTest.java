@@ -109,6 +109,26 @@ class TracerTest implements Loop, Tracer.Policy {
         assertTrue(mostHandedOn < 12_000, () -> mostHandedOn + " edges");
     }
 
+    @Test
+    void whatALargeBatchHasYetToScanIsTakenFromTheBlackObjectsInPieces() {
+        rootWords = 1024;
+        while (heap.words() < rootWords) heap.create();
+        loans.clear();
+        tracer.begin(null, Tracer.Sieve.KEEPS_NONE);
+        tracer.lendBatchesOf(1 << 17);
+        while (!tracer.isLent()) tracer.scan(1000);
+        loans.remove().run();
+        assertTrue(tracer.takeBack());
+
+        BlackObjects black = tracer.scannedSoFar();
+        int pieces = 0;
+        while (black.workOutMore()) pieces++;
+        assertTrue(pieces > 10, pieces + " pieces");
+        // The loop picked the first 4,096 for the loan, which scanned those and picked all the rest.
+        for (int word = 0; word < rootWords - 1; word++)
+            assertEquals(word < 64 ? -1 : 0, black.bits().word(word));
+    }
+
     private int mostInOneTurn(boolean isShutOut) {
         rootWords = 1024;
         Writer image = new Writer().i64(ObjectLayout.header(0, 8, 0, 0));

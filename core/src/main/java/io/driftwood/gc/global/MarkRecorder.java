@@ -2,6 +2,7 @@ package io.driftwood.gc.global;
 
 import static io.driftwood.wire.Invariants.check;
 
+import io.driftwood.gc.BlackObjects;
 import io.driftwood.gc.CollectorSettings;
 import io.driftwood.gc.CycleState;
 import io.driftwood.gc.GcLog;
@@ -50,7 +51,7 @@ final class MarkRecorder {
     private final CollectorSettings settings;
     private Stage stage = Stage.RESTING;
     private Bitmap marked = new Bitmap();
-    private Bitmap scanned = new Bitmap();
+    private BlackObjects scanned = BlackObjects.NONE;
     private boolean hasNews;
     private long notedAtNs;
     private int nextWord;
@@ -82,11 +83,14 @@ final class MarkRecorder {
     boolean logProgress(long nowNs, Alarm alarm) {
         return switch (stage) {
             case RESTING -> isDue(nowNs, alarm) && noteScanned(nowNs);
-            case LOGGING_MARKED -> nextWord < endWord ? logMarked() : enter(Stage.AWAITING_ACKNOWLEDGEMENTS);
+            case LOGGING_MARKED ->
+                nextWord < endWord ? logMarked() : scanned.workOutMore() || enter(Stage.AWAITING_ACKNOWLEDGEMENTS);
             // A mark that is only on its way dies with this leader, and the next must scan its source again.
             case AWAITING_ACKNOWLEDGEMENTS -> !outbox.isFlushing() && enter(Stage.LOGGING_FINISHED);
             case LOGGING_FINISHED ->
-                nextWord < endWord ? logWords(GcLogRecord.FINISHED, scanned, state.finished()) : enter(Stage.RESTING);
+                nextWord < endWord
+                        ? logWords(GcLogRecord.FINISHED, scanned.bits(), state.finished())
+                        : enter(Stage.RESTING);
             case LOGGING_RESULT, DONE -> false;
         };
     }
