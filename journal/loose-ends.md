@@ -112,6 +112,8 @@ An independent check saw both steps on real nodes, though never the failure itse
   - **No bug,** by reading.
 - **600 watches of 1,000 objects each** reran 1,262 queries a second on an idle heap, and saw changes 3 to 5 s late, in one run with no control.
   - **Fixed:** [large-watches-rerun-when-idle](bugs/large-watches-rerun-when-idle.md).
+- **Q8 may wait again for a shard that never came back,** if another's return breaks the boundary in the middle of a cycle. Up to two minutes of garbage would then become old.
+  - **Not run.** By reading it is so, since `isLeftOut` asks only the present boundary. `ShardPatience` could remember who was left out until that shard returns.
 - **The simulator seldom relinks an id** (T7): none of 150 seeds with foundings did. That rule rests on unit tests and on real processes.
   - **Not changed.**
 - **`TortureTest` failed once at `a5fb0954`, under a load of six times the cores.** A transaction that only read was refused after 2,594 ms, where the check allows 2,500. Reads took 48 ms at the median in that run. That the load was the cause is likely, but not shown.

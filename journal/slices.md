@@ -44,7 +44,7 @@ These were weighed on paper. Members of an earlier build apply ARM and TRACE dif
 
 ## What is left
 
-Slices were later [given one budget for the turn](bugs/timing-5.md), since their sum had no bound.
+Slices were later [given one budget for the turn](bugs/timing-5.md), since their sum had no bound, and [traced again](#again-under-load).
 
 - **First times.** A JVM's first checkpoint took 2 to 7 ms, and its first leadership up to 3, at any size. That is the linking of classes and
   lambdas, which is why slices now make none.
@@ -53,3 +53,61 @@ Slices were later [given one budget for the turn](bugs/timing-5.md), since their
 - **A short slice can still lose its core.** One took 8.0 ms by the clock and 0.09 of CPU, on cores that other work could use.
 - By reading, still done at once: the replies kept for programs, and the pins, at the start of a checkpoint; a program's loans (65,536 at most) at its
   notice or expiry; the search for a free slot; and zeroing every chunk that one batch of marks is first to touch, 8 MB in the largest shard.
+
+## Again, under load
+
+0.2.0 had turns of collection of 6 to 15 ms beside a restart, 42 and 47 in an overload from cold, and 8 to 12 of processor time with 67 million slots or 61 leaders on a loop.
+**Now ten minutes at about 70% of the peak have none over 3.1 ms. An overload from cold still has 8 to 9, and a restart 6 to 8, so the aim of 5 is missed in those.**
+
+[probe.py](slices/probe.py) times the collector's methods in a copy of the sources. [loads.py](slices/loads.py) runs three loads side by side, and [Slots.java](slices/Slots.java) fills one shard with 66 million objects.
+[Every run](../results/pauses.csv) on quiet cores is recorded. The long turns were of two kinds.
+
+### Steps with no bound
+
+| method | ms of processor time | cause | what was done |
+|---|---|---|---|
+| `forEachTransitPin` | 4 to 8 | TRACE, and the start of each local collection, walked an outbox of a megabyte | TRACE is applied in pieces. A local collection skips the outbox, since all that it points to is exported |
+| `Marker.remote` | 3 | A loan's remote edges, up to 160,000, were handed on at once | It counts as lent until they have been, by the clock |
+| `MarkOutbox.send` | 3, cold | It packed a whole window of batches | It stops after 0.3 ms |
+| `Wavefront.pick` | 4 | The loop picked 131,072 objects for a late loan | It picks 4,096, and the loan picks the rest |
+| `noteScanned` | 4 to 7 | That batch was taken out of the mark's progress, in a loop that runs too seldom to be compiled | `BlackObjects` does it in pieces. This came after the long runs |
+| many leaders, by reading | | Each had a record of the collector's at every call to apply, and a slice of compaction, whatever the turn had spent | They share one overdraft, in rounds |
+
+With one overdraft for the loop, a turn has its budget, 0.5 ms, and two pieces. To let only the longest waiter go would be simpler, but 61 shards would then wait for 61 turns. To shrink each shard's sweeps as there are more would not bound the other records.
+`TurnBudgetTest` and `CollectionInATurnTest` have 61 leaders. **Neither that case nor the 66 million slots was run on real processes afterwards.** Before, on shared cores, the latter's worst turn had 6.0 ms of processor time, in the second and third rows.
+
+### Waits for the JIT
+
+Most turns of over 5 ms used under 2 of processor time, in any method at all, and nearly all came in a node's first 30 s under load, or as a restarted one began to lead. 0.2.0's worst here, of 34 ms, was one. So we took the loop's stack whenever it left its core:
+
+```
+perf record -e context-switches -c 1 -g --switch-events -t LOOP; perf script --show-switch-events | python3 journal/slices/offcpu.py
+```
+
+Of 69 absences of over 2 ms in a minute, 45 were at the lock of the JIT's queue, as the loop asked for a method to be compiled. Another 21 were in `pthread_cond_broadcast`, probably to wake the JIT. They lasted up to 23 ms. The JIT's threads are on the second core, and wait for it while the loop waits for them.
+That node's second core was crowded on purpose. The quiet runs were not traced in this way, so for them it is an inference.
+
+- *Wrong guess: the shortest time slice would have the JIT's threads let go sooner.* There were 76 such absences, of up to 26 ms.
+- To let the JIT use the loop's core would end the wait, but it would then take whole ticks from the loop. That was not tried.
+
+### What is left
+
+| the longest, in ms, in each of three runs | 0.2.0, 70 s each | `866f313e`, 200 s each |
+|---|---|---|
+| steady: collection; the JVM's pause | 3.2, 12.0, 1.4; 0.3, 0.2, 0.2 | 2.9, 3.1, 1.3; 0.5, 0.7, 0.4 |
+| cold | 21.7, 13.5, 12.1; 14.0, 2.5, 2.3 | 8.8, 9.3, 8.1; 4.5, 3.3, 4.5 |
+| restart, with 15 million copies | 18.7, 5.2, 4.9; 3.3, 2.8, 4.6 | 7.9, 7.9, 6.1; 2.0, 3.3, 4.4 |
+
+- The waits for the JIT. After its first 90 s, the overload had three turns of over 5 ms, all in the run from which the host took most.
+- A root update takes 3 to 4 ms until it is compiled, and a JVM's first trace up to 8.5.
+- One batch of marks may still touch every chunk of a bitmap, which took 1 to 2 ms with 66 million slots.
+- **Java garbage was not reduced at a steady load.** A node makes 3.5 MB a second, and no method has 5% of that. In the overload it makes 38, where 0.2.0 made 38 to 63.
+
+### The overload from cold
+
+**It passes by itself, and is no collapse.** Both builds do next to nothing in the first two seconds, half of what is offered after four to seven, and about 85% after 10 to 40. The rest is refused, at first for the planners' own loops.
+A planner has one core, which its JIT must share with a loop that is busy refusing. Nothing was wrong in any audit.
+
+A planner that was offered five times what it could do cold, on a shared core, did nothing at all for two seconds, and then recovered in the same way.
+
+0.2.0 refused all but 0.1% of what it missed. **The newer build failed 0.4 to 0.9 million calls in each run in some other way,** which is 5 to 8% of its misses.

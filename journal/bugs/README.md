@@ -441,6 +441,8 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [large-value-not-replaced](large-value-not-replaced.md) | a second put of a mutable value of 1.7 MB is over the limit of a request | fixed |
 | [large-value-not-updated](large-value-not-updated.md) | update and load could not replace a mutable value of 1.7 MB | fixed |
 | [large-watches-rerun-when-idle](large-watches-rerun-when-idle.md) | hundreds of large watches ran their queries again and again, though nothing changed | fixed |
+| [long-steps-of-collection](long-steps-of-collection.md) | five steps of collection, and the sum over a loop's shards, had no bound | fixed |
+| [decisions-overflow-queue](decisions-overflow-queue.md) | transactions that emptied wide objects made a cycle give up | fixed |
 | [last-of-directory-needs-salvage](last-of-directory-needs-salvage.md) | a node that is lost while another is suspended takes a salvage | **open** |
 | [last-release-cannot-skip-other-record](last-release-cannot-skip-other-record.md) | a client of the last release could not read a value whose newer component it should have ignored | fixed |
 | [late-command-undoes-a-later-one](late-command-undoes-a-later-one.md) | a copy of an operator's command that came late undid the next command | fixed |

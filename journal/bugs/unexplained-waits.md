@@ -8,7 +8,7 @@
 [The notes](../../results/torture-notes.md) have each run.
 
 **Cause.** One is known. After a phase of ZGC, the first call of each compiled method patches it, and on a virtual processor without `SERIALIZE` that traps to the hypervisor.
-It [slows a node's next turns](../entry-barriers.md) by 2 to 5 ms in all, and at worst 7. That it caused any one of torture's waits is likely, and not proved. Another was [reads-behind-a-write](reads-behind-a-write.md), which is fixed. The others are not traced.
+It [slows a node's next turns](../entry-barriers.md) by 2 to 5 ms in all, and at worst 7. That it caused any one of torture's waits is likely, and not proved. Another was [reads-behind-a-write](reads-behind-a-write.md), which is fixed. A third is [the lock of the JIT's queue](../slices.md#waits-for-the-jit), while a node is warming up. The others are not traced.
 In those of their spells whose nodes' accounts were read, no slice of Driftwood's own collector had used over 2 ms of processor time.
 
 **Fix.** None that ends it. The Java heap is collected half as often, and a read goes round a follower that stands still. G1 was worse, and no option of the JVM turns the patching off.
