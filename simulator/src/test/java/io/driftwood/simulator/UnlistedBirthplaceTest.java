@@ -96,6 +96,8 @@ class UnlistedBirthplaceTest {
             assertNull(requireNonNull(machine.node()).map().shard(birthplace));
         shadows.stopComparing();
         lost.forEach(machine -> machine.crash(true));
+        // A map that is still on its way would list the birthplace.
+        world.runFor(SECOND);
         heal.run();
 
         Set<String> without = Set.copyOf(requireNonNull(left.getFirst().node()).map().nodes().stream()
