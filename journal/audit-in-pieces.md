@@ -54,4 +54,4 @@ it took 20 s with 4 repeats, against 15 s with no fault. It found every plan onc
 
 - I expected a batch with a migrated part to be a bad argument. It is a conflict, and the first run gave up.
 - A stopped planner did not hold up the audit, but it held up the drain, since by default a silent program keeps its handles for ten minutes. I had the bench evict it, which only an operator may do.
-  Now a planner's lease is the two minutes of silence after which its driver gives up anyway, and the bench names the programs that it waits for.
+  For a while a planner's lease was a fixed two minutes. That also spared it an early expiry, so it has the default again, the drain waits longer, and the bench names the programs that it waits for.

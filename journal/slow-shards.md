@@ -57,6 +57,8 @@ Otherwise the cluster has been seen to do this rate, and is taken to be in a slo
 
 `LoadShedderTest` holds these rules. With them, and the other changes of that day, none failed in seeds 2 and 11 of the simulation. **They have not run on machines.** The price is that a cluster which has really lost capacity, at an unchanged load, begins to refuse after one to four seconds, and not under one.
 
+That price was looked at again, and stays. For its first seconds a cluster that has slowed for good looks just like one whose leader is cold. Without the rule, `ColdLeaderTest`'s slower leader has 1,271 calls refused, and with it none, at a p99 of 1.3 s.
+
 ## What was weighed
 
 **Deleting the rule for lone queues.** In the five new runs it made no difference. With one of 32 nodes made 500 times as costly for 8 s, of 48,000 replans, seeds 1 to 3:

@@ -4,7 +4,7 @@
 **"No failed call" is still missed,** and so are the aims for processor time. Most of what fails now is at a shard whose leader's machine has just lost two thirds of its time.
 
 **Decision.** Work on the tail, since the typical machine mostly waits. [Slow shards](slow-shards.md), [packets](scarce-packets.md), [the mark](the-marks-tail.md), [planners](planner-among-shards.md) and [the audit](audit-in-pieces.md) each have their changes' own gains.
-The next step is to [take the lead from a starved node sooner](bugs/starved-leader-refuses-calls.md).
+A starved node has since come to [lose its lead sooner](bugs/starved-leader-refuses-calls.md).
 
 ## The table at `1e33c68d`
 
@@ -74,6 +74,19 @@ No node had over 3% of the slowest replans. Fourteen planners were starved, for 
 - **A node's cores.** At 100,000 a second its loop takes 0.27 of a core for 2,720 packets, and the JIT was still taking 0.04. The simulator had promised 1,930 packets. About 1,060 are replies and replication that somebody waits for, and on these machines each waking is dear.
 - **A planner's cores.** It takes 0.29 at an eighth of the rate. [A replan is dear at a low rate](planner-among-shards.md) among four nodes too, since the code runs cold.
 - **1,000 nodes were not run.** Only the simulator shows a gain there.
+
+### The three that were not traced
+
+Each was tried once in the simulator, with 39 nodes, 12 planners and [the crowded run's costs](slow-shards.md#the-simulation), after the fix for starved leaders. **None failed a call, so they are still not explained.**
+
+| | replans | the worst second's p99, ms |
+|---|--:|--:|
+| six planners each had a fault of up to 2 s: packets 150 or 400 ms late, a tunnel stopped for 0.7 or 1.5 s, a pause of 0.9 s, or a fifth of its time | 73,000 | 2,551 |
+| an eighth of the rate, for 40 s, on shared hosts | 40,000 | 1,830 |
+| a zone restarted, on shared hosts | 202,000 | 2,127 |
+
+So a starved host's stalls alone bring waits near to the 2 s at which a lone queue is refused, at any load. The simulator has no cold JVMs, and its logs are short.
+The bench now counts every failure by second, reason, shard and planner, beside the shard's leader, so the next run will say. That run also gave planners a fixed lease of two minutes, where the default may end after 30 s. Only its auditors have that now.
 
 ### On 100 nodes, in turn
 

@@ -57,6 +57,17 @@ each a pass through a log. The next in line could overlap those only by reading 
 [Waking the next claimant](../handing-over.md) was built after that. Over six seeds of each of the three slow scenes it took the failed calls from 137 to 2, and the median with no fault from 465 ms to 318.
 But a paused node still cost over 1.5 s in four of the six seeds, and a paused program over 1 s in all. The three passes through a log are what is left.
 
+**How many are really this?** The runs' own records were not kept, so this counts what the results say of each.
+
+| the evidence | calls | runs |
+|---|--:|---|
+| The queue was seen to stand before the fault | 17 | torture 913 and 9103, the check of 0.2's torture, outside 5804 |
+| On slow disks, where [a control](../../results/outside.md) showed as many with no pause, and the wait for a turn as the longest part | 88, and some not counted | outside 6006, and others of that fault |
+| They had lost conflicts, and writes or the network were slow enough. Nothing was traced | 218, and most of 146 | outside 5005, 6001 and 7003, the zone's restart, the check of 0.2 |
+| Only their looks: how long a write took is not known | 22 | outside 3811 and 7107 |
+
+So about a fifth are shown to be this, three quarters fit it, and no other cause has been found for any. The least certain of those that fit are the 72 beside large objects, where one costly frame could hold up a turn as well.
+
 **Tests.** `LedgerWaitsTest` passes with writes of 13 ms, and is expected to fail with 30. One seed that passes is no fix: with the wake, the paused node's first seed kept promise 7 by luck.
 
 **Cost.** None.
