@@ -24,7 +24,8 @@ Four nodes of one core each, at 25,000 replans a second. One was stopped for 85 
 | and the hand-over goes on trying | 1.0 s | 1.2 s | 0 |
 | the same, with eight busy processes on its core instead | 0.9 s | 2.0 s | 0 |
 
-In the last, the leader went on applying for a second while writes waited, which is why that now has a limit.
+In the last, the leader went on applying for a second while writes waited, which is why that now has a limit. With it, both faults were run again: the next leader served 0.2 and 0.3 s after the mark, no call failed, and the longest took 1.05 s.
+With four busy processes on its core the node kept up, and kept the lead.
 
 **Weighed, and wrong guesses.**
 - *The leader hands over by itself.* It would have to know whether a follower is better off, and need a back-off of its own. The coordinator has every node's figures, and the back-off. That costs about 0.3 s.
