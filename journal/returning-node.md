@@ -1,7 +1,7 @@
 # A node that comes back
 
 **Decision.** A member is ready by time (R14). A loop's groups replay the log together. A returning member is sent its backlog faster, and the JIT goes first while it catches up. Shards go back in turn.
-**At 200,000 replans a second the hand-back still costs a p99 of 250 to 400 ms, and [now and then calls](bugs/cold-hand-back.md).**
+**At 200,000 replans a second no call fails any more, but the vote takes 12 s or more, and the hand-back costs a p99 of 200 to 500 ms.** [A second look](#a-second-look) has those runs. This table is of the first.
 
 | | 0.2.0 | now | aim |
 |---|---|---|---|
@@ -53,7 +53,35 @@ Handing back in turn does nothing with four shards, and has been run only in the
 
 - **8 s.** The node has its copies after 5 to 9 s, and they are seconds old by then. After that its loop is 60 to 90% busy until it votes.
 - **1.5 times its files, with many shards.** A start checks the whole log before any member may report, and the replay reads it again. That is twice.
-- **50 ms.** Only running a leader's code warms it: see [cold-hand-back](bugs/cold-hand-back.md).
+- **50 ms.** Only running a leader's code warms it.
 
 **Costs.** A loop that reads its log back keeps 8 MiB more outside the Java heap, and a member that is behind reads up to 1 MiB ahead, twice as much. A small state with costly entries is checkpointed more often.
 In a node's first minute the JIT competes with its followers. The steady rate was not timed again.
+
+## A second look
+
+[This script](returning-node/trace-restart.py) samples the restarted node's threads, beside the logs. Each pair took turns on an EPYC that ran nothing else. No call failed at the kill or after it in any of the twelve runs.
+Every one refused calls in its warm-up, in which cold planners are given the whole rate at once.
+
+| | votes after, s | p99 of the hand-back's worst second, ms |
+|---|---|---|
+| as it was | 13.7, 14.7, 14.7 | 339, 303, 527 |
+| with the classes and profiles of a training run (`-XX:AOTCache`, `-XX:+AOTCompileEagerly`) | 13.1, 21.2, 16.6 | 234, 181, 384 |
+| as it is, with leaders [slowed for their followers](bugs/followers-fall-behind.md) | 24.9, 18.2, 11.9 | 286, 403, 202 |
+| with [copies and backlogs sent three times as fast](returning-node/hurried-copies.patch) | 17.3, 10.5, 12.1 | 744, 250, 406 |
+| the aim | 8 | 50 |
+
+**Both aims are missed, and neither attempt was kept,** since their ranges overlap those without. The first three runs of the second pair were slower throughout, even before the restart.
+To forbid the JIT its traps for untaken branches (`-XX:PerMethodTrapLimit=0`) was tried on nodes of one core: 268 and 246 ms, against 256.
+
+| seconds, in a typical run | what happens | % of a core: the loop | applying | the JIT's two tiers |
+|---|---|--:|--:|--:|
+| 0 to 3 | two JVMs start, and the log is checked | 30 | 0 | 45 |
+| 3 to 9 | copies come, and are loaded | 80 | 25 | 45 |
+| 9 to 14 | it applies the log | 55 | 60 | 25 |
+| the hand-back's first second | | 98 | 25 | 65, over half of it the first tier |
+| the next six | | 98 | 35 | 45, nearly all the second |
+
+- **8 s.** Those threads alone take 17 s of processor time before the last vote, and the node has two cores, of which it uses under one for 3 s. So no pace of sending can bring it under about 10 s. It has to apply less, or run warmer code.
+- **50 ms.** The first tier works for a third of the first second, and until it has, the loop interprets. A quarter of all replans wait for that. Stored profiles did not spare it: its first second still had 20 to 30% of that tier.
+  What is left is to run a leader's code beforehand, on reads that the leader passes on to be dropped, or on a made-up shard. The first needs a new message, and leaves writes cold.

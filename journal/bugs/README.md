@@ -760,7 +760,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [views-of-another-cluster](views-of-another-cluster.md) | a command or a program took another cluster's view for its own | fixed |
 | [views-starve-backup](views-starve-backup.md) | views that followed each other kept a backup out | fixed |
 | [held-needs-memory-for-each-object](held-needs-memory-for-each-object.md) | `held` and `why` needed a Java heap that grew with the cluster's | fixed |
-| [cold-hand-back](cold-hand-back.md) | near the peak rate, calls can fail as a restarted node takes its shard back | **not fixed, and has no test** |
+| [cold-hand-back](cold-hand-back.md) | near the peak rate, calls can fail as a restarted node takes its shard back | fixed, but it is still slow |
 | [new-leader-counts-unheard-voters](new-leader-counts-unheard-voters.md) | a new leader made a change that it could not commit | fixed |
 | [restart-hands-back-unreplayed-shards](restart-hands-back-unreplayed-shards.md) | quiet shards went back to a node that had yet to read them | fixed |
 | [restart-rereads-log-for-each-shard](restart-rereads-log-for-each-shard.md) | a restart read the log once for each shard | fixed |

@@ -1,15 +1,16 @@
-# cold-hand-back: near the peak rate, calls can fail as a restarted node takes its shard back
+# cold-hand-back: near the peak rate, calls could fail as a restarted node took its shard back
 
-**Status.** Not fixed, but narrowed.
+**Status.** Fixed, as far as calls go: none failed in twelve runs of twelve. **The second or two of slow calls remains,** and [misses its aim](../returning-node.md#a-second-look).
 
 **Found by** the benchmark, at 200,000 replans a second on four nodes of two cores.
 
-**How it shows.** In the second or two after the hand-over, the p99 is 250 to 400 ms. In one run of the last six the queue grew until programs refused 21,860 calls as overloaded. In another, 2,842 failed at the kill, which was not traced. Nothing is lost.
+**How it showed.** After the hand-over the p99 was 250 to 400 ms. In one run of six the queue grew until programs refused 21,860 calls as overloaded. In another, 2,842 failed at the kill, which was not traced. Nothing was lost.
 
-**Cause.** The nodes' logs put the failures just after the hand-over, which itself takes 10 to 30 ms. The node has applied everything, but its JVM has never run a leader's code. The JIT's first tier then works for 0.3 s and its second for 2 to 3 s, while the loop is full.
+**Cause.** The node has applied everything, but its JVM has never run a leader's code. So it falls behind for a few seconds, and programs took that for an overload.
 
-**Tried.** The first tier now goes ahead of the followers' work, and the second has an equal share for a minute. Before that, five runs of twelve failed calls there. That is too few runs to show a gain. Shards also go back [in turn](../returning-node.md#choices), so that few are cold at once.
+**Fix.** Programs now [bear a slow spell at their usual rate](../slow-shards.md#on-100-machines-and-the-slow-spell). That was made for large clusters, after those runs. That it is what ended the failures here is shown only in the simulator.
+On real nodes the worst second has since had a p99 of up to 744 ms, with no refusal. Before that, the JIT had been given more of the second core, and shards go back [in turn](../returning-node.md#choices).
 
-**What is left to try.** To wait does not warm a follower. The leader could pass its successor a share of its reads, to run and drop, which needs a new message. Or a node could start with the profiles of a training run.
+**Cost.** A cluster that has really slowed begins to refuse later.
 
-**Test.** None: it takes a real JVM, and 16 quiet cores. The command is in [the results](../../results/restarts.csv).
+**Test.** `ColdLeaderTest`, in which a leader's requests cost what they do on a cold JVM. Without the rule, its slower leader has 1,271 calls refused.
