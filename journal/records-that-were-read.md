@@ -46,7 +46,7 @@ An older program's copy used to drop added fields that were all empty, and with 
 
 ## Python
 
-An instance is changed in place, where Java constructs a copy. So one that has been changed, and goes under the key that it was read by, counts as made. That is what 0.2.0's manual promises a `put`, and so is the same for an
+An instance is changed in place, where Java constructs a copy. So one that has been changed, and goes under the key that it was read by, counts as made from then on. That is what 0.2.0's manual promises a `put`, and so is the same for an
 unchanged one over a value that still looks like it. An unchanged one over a value that differs in both ways is an undo, or can't be told from one: to inherit would give it another thing's components, so it counts as read.
 To know whether it has changed, an instance keeps its JSON as `marshal` bytes, and a put-back builds it again to compare. That replaced the notes of this program's own writes, which were made at the call, and missed dicts.
 

@@ -782,6 +782,10 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [followers-fall-behind](followers-fall-behind.md) | under a steady load both followers fell ever further behind, so a failover took many seconds | fixed |
 | [python-list-edit-is-cubic](python-list-edit-is-cubic.md) | Python could not store a list of some hundreds of records after changing each | fixed |
 | [python-stale-list-undoes-moved-flag](python-stale-list-undoes-moved-flag.md) | a stale list moved newer data back from one element to another | fixed |
+| [half-swap-stored-after-caught-failure](half-swap-stored-after-caught-failure.md) | a put that had failed counted as half of a swap | fixed |
+| [stale-record-undoes-widened-digits](stale-record-undoes-widened-digits.md) | a stale record brought back the old digits of a widened number | fixed |
+| [stale-list-restores-cleared-null](stale-list-restores-cleared-null.md) | a stale element brought back what had been set to null | fixed |
+| [swap-refused-for-its-lists](swap-refused-for-its-lists.md) | two records could not change places if their lists had newer components | fixed |
 | [undo-refused-as-stale](undo-refused-as-stale.md) | some of an older program's undos were refused, which 0.2.0 stored | fixed; what its manual refuses is refused |
 | [cancelled-task-drops-message](cancelled-task-drops-message.md) | a cancelled `asyncio` task drops the message that its thread goes on to receive | **open** |
 | [terminated-gateway-says-closed](terminated-gateway-says-closed.md) | a gateway that got SIGTERM told Python that the heap had been closed | fixed |

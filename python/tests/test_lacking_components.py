@@ -135,6 +135,17 @@ def test_values_change_places_in_a_transaction_and_back_again(new_map: NewMap, s
     assert [scope.get(jobs.handle(scope, key))["leg"] for key in "ba"] == [each["leg"] for each in wholes]
 
 
+def test_so_do_values_whose_lists_lack_something(new_map: NewMap, scope: Scope) -> None:
+    orders = new_map("orders", make_dataclass("Order", [("customer", str), ("legs", list[Leg])]))
+    orders.put_all(scope, {key: {"slots": n, "legs": [{"to": key, "hours": n}]} for n, key in enumerate("ab", 1)})
+    wholes = [scope.get(orders.handle(scope, key)) for key in "ab"]
+    one, other = (orders.get(scope, key) for key in "ab")
+    with pytest.raises(driftwood.WrongTypeError, match="newer data"):
+        orders.put(scope, "a", other)
+    scope.transact(lambda tx: orders.put_all(tx, {"a": other, "b": one}))
+    assert [scope.get(orders.handle(scope, key)) for key in "ba"] == wholes
+
+
 def test_lookalikes_do_not_undo_an_exchange_of_what_they_lack(new_map: NewMap, scope: Scope) -> None:
     jobs = new_map("jobs", make_dataclass("Job", [("order", str)]))
     jobs.put_all(scope, {"a": {"holds": ["explosive"]}, "b": {"holds": ["customs"]}})
@@ -145,6 +156,17 @@ def test_lookalikes_do_not_undo_an_exchange_of_what_they_lack(new_map: NewMap, s
         scope.transact(lambda tx: jobs.put_all(tx, by_handle))
     scope.transact(lambda tx: jobs.put_all(tx, by_key))
     assert [scope.get(jobs.handle(scope, key))["holds"] for key in "ab"] == [["customs"], ["explosive"]]
+
+
+def test_one_that_is_changed_back_still_keeps_what_others_have_written(new_map: NewMap, scope: Scope) -> None:
+    jobs = new_map("jobs", Job)
+    jobs.put(scope, "a", whole_job(scope))
+    job = jobs.get(scope, "a")
+    for order, holds in (("changed", ["customs"]), ("LF-1", [])):
+        jobs.put(scope, "a", {"holds": holds})
+        job.order = order
+        jobs.put(scope, "a", job)
+        assert scope.get(jobs.handle(scope, "a")).items() >= {"order": order, "holds": holds}.items()
 
 
 def test_an_attempt_that_failed_has_no_bearing_on_a_put(new_map: NewMap, scope: Scope) -> None:

@@ -120,6 +120,8 @@ class Rest:
     source: Any = None
     """For a map's value, what stands for that map."""
     key: Any = None
+    is_changed: bool = False
+    """Whether it has been put there with a change. It stands for a copy from then on, even if that is changed back."""
 
     def as_read(self) -> dict[str, Any]:
         json: dict[str, Any] = marshal.loads(self.marshalled)

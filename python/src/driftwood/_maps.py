@@ -74,8 +74,9 @@ class _Opened:
         """An instance that is changed and put back stands for the copy that Java would construct, and so inherits."""
         written, rest = self._write(what, value), lacking.get(value)
         if rest and rest.source == self._source and self.write_key(rest.key) == self.write_key(key):
-            as_read = self._write(what, rest.as_instance(rest.as_read()))
-            written["@putBack"] = "unchanged" if is_same(written, as_read) else "changed"
+            if not rest.is_changed:
+                rest.is_changed = not is_same(written, self._write(what, rest.as_instance(rest.as_read())))
+            written["@putBack"] = "changed" if rest.is_changed else "unchanged"
         return written
 
     def entries(self, rows: list[Any]) -> list[Entry[Any]]:

@@ -42,10 +42,14 @@ final class ModelExchanges {
     }
 
     /** False if it is refused at once. The two are of one record, which the writer has. */
-    boolean replace(Stored old, Stored read, Class<?> record, boolean isObject) {
-        List<String> added = addedIn(old, record, isObject);
-        if (added.isEmpty() && !hasMoreInside(old, record)) return true;
-        boolean overwrites = overwrites(old, read, record, isObject);
+    boolean replace(Stored old, Stored read, Class<?> record, boolean isObject, boolean wipes) {
+        boolean carriesAny = addedOnly(read, record).keySet().stream()
+                .anyMatch(name -> !Optional.empty().equals(addedValue(read, name, isObject)));
+        if (addedIn(old, record, isObject).isEmpty()
+                && !hasMoreInside(old, record)
+                && !carriesAny
+                && !hasMoreInside(read, record)) return true;
+        boolean overwrites = wipes || overwrites(old, read, record, isObject);
         Move move = new Move(whole(old, record, isObject), whole(read, record, isObject), overwrites);
         if (!move.gone.equals(move.come)) moves.add(move);
         return !overwrites || !VersionModel.readsAs(old, record, view(read, record));
@@ -84,7 +88,7 @@ final class ModelExchanges {
         return added;
     }
 
-    private boolean overwrites(Stored old, Stored read, Class<?> record, boolean isObject) {
+    boolean overwrites(Stored old, Stored read, Class<?> record, boolean isObject) {
         for (String name : addedIn(old, record, isObject))
             if ((isObject || read.components().containsKey(name))
                     && !Objects.equals(addedValue(old, name, isObject), addedValue(read, name, isObject))) return true;
@@ -97,8 +101,7 @@ final class ModelExchanges {
     private boolean overwritesIn(@Nullable Object old, @Nullable Object read, Type type) {
         if (old == null || read == null) return false;
         if (rawOf(type) == Optional.class) return overwritesIn(old, read, contentOf(type));
-        if (type == float.class)
-            return hasMore(old, type) && !old.equals(read) && VersionModel.readsAs(old, type, view(read, type));
+        if (type == float.class) return !old.equals(read) && VersionModel.readsAs(old, type, view(read, type));
         if (old instanceof Stored was && read instanceof Stored own)
             return was.type().equals(own.type())
                     && overwrites(was, own, recordOf(rawOf(type), own).orElseThrow(), false);

@@ -25,12 +25,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -285,6 +287,84 @@ class PutBackTest {
         orders.putAll(now, since);
         assertRefused(() -> old.update(tx -> oldOrders.putAll(tx, read)));
         assertEquals(since, orders.getAll(now, List.of("k", "j")));
+    }
+
+    @Test
+    void valuesChangePlacesWhateverTheirListsHoldAndThoughOneHasNoNewerData() {
+        try (var holds = HeapMap.create(newer, String.class, Hold.class);
+                var oldHolds = HeapMap.open(older, holds.ref(), String.class, OldHold.class)) {
+            holds.put(now, "a", new Hold(List.of(SAFE.cargo), Map.of()));
+            holds.put(now, "b", new Hold(List.of(OTHER.cargo), Map.of()));
+            oldHolds.put(old, "c", new OldHold(List.of(new OldCargo(1)), Map.of()));
+            Map<String, Hold> before = holds.getAll(now, List.of("a", "b", "c"));
+            Map<String, OldHold> read = oldHolds.getAll(old, List.of("a", "b", "c"));
+            assertRefused(() -> oldHolds.put(old, "a", requireNonNull(read.get("b"))));
+            Map<String, String> next = Map.of("a", "b", "b", "c", "c", "a");
+            old.update(tx -> read.forEach((key, hold) -> oldHolds.put(tx, requireNonNull(next.get(key)), hold)));
+            next.forEach((from, to) -> assertEquals(before.get(from), holds.get(now, to)));
+        }
+    }
+
+    @Test
+    void aPutThatFailsIsNoPartOfAnExchange() {
+        OldOrder a = stored("k", SAFE);
+        OldOrder b = stored("j", OTHER);
+        OldOrder lookalike = stored("i", SAFE);
+        orders.put(now, "i", EXPLOSIVE);
+        assertRefused(() -> old.update(tx -> {
+            oldOrders.put(tx, "k", b);
+            assertRefused(() -> oldOrders.putAll(tx, new TreeMap<>(Map.of("j", a, "i", lookalike))));
+        }));
+        old.update(tx -> assertRefused(() -> oldOrders.putAll(tx, new TreeMap<>(Map.of("k", b, "i", lookalike)))));
+        assertEquals(Map.of("k", SAFE, "j", OTHER), orders.getAll(now, List.of("k", "j")));
+    }
+
+    @Test
+    void aStaleElementDoesNotRefillWhatHasBeenSetToNull() {
+        @HeapName("Stop")
+        record OldStop(String port) {}
+        @HeapName("Stop")
+        record Stop(String port, @Nullable String hold) {}
+        @HeapName("Tour")
+        record OldTour(List<OldStop> stops) {}
+        @HeapName("Tour")
+        record Tour(List<Stop> stops) {}
+
+        TypedScope early = Schema.declare(older.heap(), OldTour.class).in(old.raw());
+        TypedScope late = Schema.declare(older.heap(), Tour.class).in(now.raw());
+        OldTour read = early.get(late.allocate(Tour.class, new Tour(List.of(new Stop("Hull", "customs"))))
+                .as(OldTour.class));
+        Handle<Tour> since = late.allocate(Tour.class, new Tour(List.of(new Stop("Kiel", null))));
+        for (OldTour stale : List.of(read, new OldTour(read.stops)))
+            assertRefused(() -> early.transact(tx -> tx.createInPlaceOf(since, stale)));
+    }
+
+    @Test
+    void norDoStaleDigitsComeBack() {
+        @HeapName("Tariff")
+        record OldTariff(float price, List<Float> fees, Map<String, Float> tolls) {}
+        @HeapName("Tariff")
+        record Tariff(double price, List<Double> fees, Map<String, Double> tolls) {
+            Tariff(double price, double fee, double toll) {
+                this(price, List.of(fee), Map.of("a", toll));
+            }
+        }
+
+        TypedScope early = Schema.declare(older.heap(), OldTariff.class).in(old.raw());
+        TypedScope late = Schema.declare(older.heap(), Tariff.class).in(now.raw());
+        double first = 1234567.89;
+        double exact = 1234567.875;
+        Handle<Tariff> same = late.allocate(Tariff.class, new Tariff(first, first, first));
+        OldTariff read = early.get(same.as(OldTariff.class));
+        early.transact(tx -> tx.createInPlaceOf(same, read));
+        for (Tariff changed : List.of(
+                new Tariff(1234567.91, first, first),
+                new Tariff(first, 1234567.91, first),
+                new Tariff(first, first, 1234567.91),
+                new Tariff(exact, exact, exact))) {
+            Handle<Tariff> since = late.allocate(Tariff.class, changed);
+            assertRefused(() -> early.transact(tx -> tx.createInPlaceOf(since, read)));
+        }
     }
 
     @Test

@@ -182,10 +182,8 @@ final class VersionModel {
         if (old != replaced) refuseToLose(replaced, type);
         Stored source = readFrom.get(record);
         if (source != null) {
-            boolean isOutermost = readDepth++ == 0;
-            if (isOutermost && old == replaced && !exchanges.replace(old, source, record.getClass(), isObject))
-                expectRefusal();
-            refuseToWipe(old, source, type);
+            if (readDepth++ == 0 && old == replaced) replace(old, source, record.getClass(), type, isObject);
+            else refuseToWipe(old, source, type);
             old = source;
         }
         Map<String, @Nullable Object> components = unknownIn(old, record.getClass());
@@ -196,6 +194,19 @@ final class VersionModel {
         }
         if (source != null) readDepth--;
         return new Stored(name, components);
+    }
+
+    /** What a record that was read would wipe is refused only if it does not change places with that. */
+    private void replace(Stored old, Stored read, Class<?> record, Type type, boolean isObject) {
+        boolean mightRefuse = mayRefuse;
+        boolean hadToRefuse = mustRefuse;
+        mayRefuse = false;
+        mustRefuse = false;
+        refuseToWipe(old, read, type);
+        boolean isAllowed = exchanges.replace(old, read, record, isObject, mustRefuse);
+        mayRefuse = mightRefuse || (mayRefuse && !mustRefuse && !exchanges.overwrites(old, read, record, isObject));
+        mustRefuse = hadToRefuse;
+        if (!isAllowed) expectRefusal();
     }
 
     private List<?> writeElements(Collection<?> elements, Type type, List<?> old) {

@@ -17,6 +17,7 @@ import io.driftwood.client.typed.Fetch;
 import io.driftwood.client.typed.Handle;
 import io.driftwood.client.typed.Schema;
 import io.driftwood.client.typed.Snapshot;
+import io.driftwood.client.typed.Successor;
 import io.driftwood.client.typed.TypedScope;
 import io.driftwood.client.typed.TypedTransaction;
 import io.driftwood.wire.Limit;
@@ -216,12 +217,13 @@ public final class HeapList<T> implements AutoCloseable {
                 set(tx, index, null);
                 return null;
             }
-            Draft draft = old == null
-                    ? schema.encode(next)
+            Successor successor = old == null
+                    ? Successor.of(schema.encode(next))
                     : tx.encodeInPlaceOf(
                             tx.raw().await(tx.raw().recall(old.handle().ref())), next);
             Place place = Place.near(pages(tx).make(tx, pageNumber(index)));
-            set(tx, index, Handle.of(type, tx.raw().create(place, draft)));
+            set(tx, index, Handle.of(type, tx.raw().create(place, successor.draft())));
+            successor.onStored().run();
             return next;
         });
     }

@@ -31,24 +31,16 @@ record AddedFields(int type, List<@Nullable Ref> refs, List<Long> longs, List<by
                     Math.max(longCount, other.longCount),
                     Math.max(bytesCount, other.bytesCount));
         }
-
-        int count(Row row) {
-            return switch (row) {
-                case REFS -> refCount;
-                case LONGS -> longCount;
-                case BYTES -> bytesCount;
-            };
-        }
     }
 
-    enum Row {
+    private enum Row {
         REFS,
         LONGS,
         BYTES
     }
 
     /** Those that are not empty, counted from the first that was added. */
-    BitSet inUse(Row row) {
+    private BitSet inUse(Row row) {
         IntStream used = switch (row) {
             case REFS -> IntStream.range(0, refs.size()).filter(i -> refs.get(i) != null);
             case LONGS -> IntStream.range(0, longs.size()).filter(i -> longs.get(i) != 0);

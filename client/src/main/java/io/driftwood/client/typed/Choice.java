@@ -1,7 +1,6 @@
 package io.driftwood.client.typed;
 
 import io.driftwood.client.WrongTypeException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -85,14 +84,7 @@ record Choice(HeapType place, Map<String, Components> records) implements Struct
             }
             if (name.equals(next.record().name())) before = componentsOf(stored);
         }
-        List<Replacement> within = new ArrayList<>();
-        Components record = Components.of(next.record());
-        List<?> merged = record.over(before, next.parts, false, within);
-        if (next.carriesAny() && !before.isEmpty())
-            found.add(record.replacement(
-                    before, next, merged, next.carriesOver(before) || Replacement.anyOverwrites(within)));
-        else found.addAll(within);
-        return place.nest(next.record().name(), merged);
+        return place.nest(next.record().name(), Components.of(next.record()).completeOver(before, next, found));
     }
 
     @Override

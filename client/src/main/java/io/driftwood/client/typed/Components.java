@@ -67,10 +67,10 @@ record Components(String name, Supplier<KnownRecord> known) implements Structure
             throw Structure.wouldLose("it holds a " + other.get(0) + ", which this program has no place for");
         if (written instanceof Flattened record && record.wasRead()) {
             List<?> old = (List<?>) stored;
-            List<Replacement> within = new ArrayList<>();
-            if (Structure.hasInherited(over(old, record, false, within), record))
-                throw Structure.wasReadWithLess(known.get().label());
-            found.add(replacement(old, record, hasOtherAdded(old, record) || Replacement.anyOverwrites(within)));
+            boolean overwrites = hasOtherAdded(old, record)
+                    || Replacement.partsOverwrite(
+                            within -> Structure.hasInherited(over(old, record, false, within), record));
+            found.add(replacement(old, record, overwrites));
             return written;
         }
         boolean keepsRetired = known.get().hasHiddenValues((List<?>) stored)
@@ -80,8 +80,7 @@ record Components(String name, Supplier<KnownRecord> known) implements Structure
 
     /** For a writer that has classes. */
     Replacement replacement(List<?> stored, List<?> read, boolean overwrites) {
-        return replacement(
-                stored, read, overwrites || hasOtherDigits(stored, read), () -> looksSame(stored, read, Sight.KNOWN));
+        return replacement(stored, read, overwrites, () -> looksSame(stored, read, Sight.KNOWN));
     }
 
     private Replacement replacement(List<?> stored, List<?> read, boolean overwrites, BooleanSupplier looksSame) {
@@ -93,9 +92,17 @@ record Components(String name, Supplier<KnownRecord> known) implements Structure
                 () -> List.of(name, look(read, Sight.WHOLE)));
     }
 
-    /** For a writer that has none, and says what it only carries along. */
-    Replacement replacement(List<?> stored, Partial given, List<?> completed, boolean overwrites) {
-        return replacement(stored, completed, overwrites, () -> looksLike(stored, given));
+    /** For a writer that has none. If it carries components along, it has read the record. */
+    List<?> completeOver(List<?> stored, Partial given, List<Replacement> found) {
+        if (!given.carriesAny() || stored.isEmpty()) return over(stored, given.parts, false, found);
+        List<List<?>> merged = new ArrayList<>(1);
+        boolean overwrites = Replacement.partsOverwrite(within -> {
+            merged.add(over(stored, given.parts, false, within));
+            return given.carriesOver(stored);
+        });
+        List<?> completed = merged.isEmpty() ? over(List.of(), given.parts, false, new ArrayList<>()) : merged.get(0);
+        found.add(replacement(stored, completed, overwrites, () -> looksLike(stored, given)));
+        return completed;
     }
 
     /** Whether that writer can see no difference between the two. */
@@ -106,17 +113,6 @@ record Components(String name, Supplier<KnownRecord> known) implements Structure
     private boolean hasOtherAdded(List<?> stored, List<?> read) {
         for (int at = known.get().size(); at < Math.min(stored.size(), read.size()); at++)
             if (!Plain.VALUE.looksSame(stored.get(at), read.get(at), Sight.WHOLE)) return true;
-        return false;
-    }
-
-    private boolean hasOtherDigits(List<?> stored, List<?> read) {
-        for (KnownRecord.Member member : known.get().members()) {
-            Object was = member.plainIn(stored);
-            if (member.structure() instanceof Rounded number
-                    && number.hasMore(was, Nulls.COUNT)
-                    && number.looksSame(was, member.plainIn(read), Sight.KNOWN)
-                    && !number.looksSame(was, member.plainIn(read), Sight.WHOLE)) return true;
-        }
         return false;
     }
 

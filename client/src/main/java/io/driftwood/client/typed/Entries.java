@@ -163,6 +163,15 @@ record Entries(Structure keys, @Nullable Structure values, boolean isList) imple
         return carried;
     }
 
+    /** An element that was read with newer data may be an earlier state of one that has gone, in which that has been set to null. */
+    private boolean mayRefill(List<List<?>> old, List<List<?>> next, Matching matching) {
+        return IntStream.range(0, next.size())
+                        .anyMatch(entry -> matching.sourceOf(entry) == Matching.NEW
+                                && Flattened.holdsRead(next.get(entry))
+                                && hasMoreThanDigits(next.get(entry)))
+                && matching.left().stream().anyMatch(was -> hasMore(old.get(was), Nulls.COUNT));
+    }
+
     private boolean hasStaleOrder(List<List<?>> old, List<List<?>> next, Matching matching, Matching carried) {
         if (!isList || next.stream().allMatch(entry -> readAt(entry) == Lookalikes.NOT_READ)) return false;
         Lookalikes lookalikes = new Lookalikes();
@@ -239,7 +248,8 @@ record Entries(Structure keys, @Nullable Structure values, boolean isList) imple
                         keys.matches(old.get(was).get(0), next.get(entry).get(0), Sight.KNOWN));
         Matching carried = carriedOn(old, next, matching);
         refuseLeftOut(old, next, matching, carried);
-        if (hasStaleOrder(old, next, matching, carried)) found.add(Replacement.STALE_ORDER);
+        if (hasStaleOrder(old, next, matching, carried)) found.add(Replacement.ofPart("list"));
+        if (mayRefill(old, next, matching)) found.add(Replacement.ofPart("element"));
 
         List<@Nullable Object> merged = new ArrayList<>();
         for (int entry = 0; entry < next.size(); entry++) {

@@ -22,10 +22,10 @@ final class ObjectReplacements {
 
     /**
      * @param draft the record, as it is to be stored
-     * @param within those of its nested records
+     * @param partsOverwrite whether any of the components that it has a place for does
      */
     CompletableFuture<List<Replacement>> of(
-            View old, RecordLayout layout, Object read, Draft draft, List<Replacement> within) {
+            View old, RecordLayout layout, Object read, Draft draft, boolean partsOverwrite) {
         StoredFields next = StoredFields.of(draft.rows());
         Object added = layout.addedIn(old).look();
         Object carried = layout.addedTo(read, next.type()).look();
@@ -36,8 +36,7 @@ final class ObjectReplacements {
         CompletableFuture<List<?>> written = plain(layout, next, carried);
         return CompletableFuture.allOf(isOther, stored, written)
                 .thenApply(all -> List.of(Components.of(layout.shape.known)
-                        .replacement(
-                                stored.join(), written.join(), isOther.join() || Replacement.anyOverwrites(within))));
+                        .replacement(stored.join(), written.join(), isOther.join() || partsOverwrite)));
     }
 
     /** As if it were nested, and had one added component that stands for all its added fields. */

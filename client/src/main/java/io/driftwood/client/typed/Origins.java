@@ -25,6 +25,11 @@ final class Origins {
         return REMEMBERED.get();
     }
 
+    /** False in a program that has never met another version's data. */
+    static boolean areAny() {
+        return stamp() != 0;
+    }
+
     void remember(Object record, Origin origin) {
         Ref handle = origin.handles().findFirst().orElse(null);
         if (handle != null) handle.keepInClient(record, origin);

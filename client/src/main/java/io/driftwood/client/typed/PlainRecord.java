@@ -7,7 +7,6 @@ import io.driftwood.client.Ref;
 import io.driftwood.client.Transaction;
 import io.driftwood.client.View;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -121,36 +120,37 @@ public final class PlainRecord implements Classless {
 
     /** Sets the components that it gives, in a mutable object of its type. That is one rewrite, where each string's own would be one. */
     public void setIn(Transaction tx, Ref object) {
-        tx.setFields(object, tx.await(draftOver(tx.read(object), tx)));
+        Successor next = tx.await(draftOver(tx.read(object), tx));
+        tx.setFields(object, next.draft());
+        next.onStored().run();
     }
 
     /** As an object that takes another's place. */
-    CompletableFuture<Draft> draftOver(View old, Transaction tx) {
+    CompletableFuture<Successor> draftOver(View old, Transaction tx) {
         if (old.type() == type.number())
             return type.valuesIn(old, tx::readAsync).thenApply(before -> {
                 List<Replacement> found = new ArrayList<>();
                 Draft draft = draft(old, before, found);
-                Exchanges.adding(tx, found).run();
-                return draft;
+                return new Successor(draft, Exchanges.adding(tx, found));
             });
-        if (old.type() < TypeRegistry.FIRST_NUMBER) return completedFuture(draft());
+        if (old.type() < TypeRegistry.FIRST_NUMBER) return completedFuture(Successor.of(draft()));
         HeapTypes.Declared other = types.numbered(old.type());
         if (other != null && !other.isExceededBy(old)) return draftOverOther(old, tx);
         return HeapTypes.readAsync(tx.peek())
                 .thenCompose(latest -> new PlainRecord(latest, type, naming, given().parts).draftOverOther(old, tx));
     }
 
-    private CompletableFuture<Draft> draftOverOther(View old, Transaction tx) {
+    private CompletableFuture<Successor> draftOverOther(View old, Transaction tx) {
         HeapTypes.Declared other = types.numbered(old.type());
         if (other == null || other.name().equals(type.name())) {
             boolean replacesAll = other == null ? !given().lacksComponents() : isFlat() && !type.isExceededBy(old);
-            if (replacesAll) return completedFuture(draft());
+            if (replacesAll) return completedFuture(Successor.of(draft()));
             throw Structure.wouldLose(old + " has a declaration from before a salvage");
         }
         if (!naming.isNamed()) return asReplacing(other).draftOver(old, tx);
         return other.valuesIn(old, tx::readAsync).thenApply(before -> {
             var unused = given().inPlaceOf(types.structures.of(other), before);
-            return draft();
+            return Successor.of(draft());
         });
     }
 
@@ -160,13 +160,6 @@ public final class PlainRecord implements Classless {
             case CHANGED -> true;
             case UNCHANGED -> Components.of(given().record()).looksLike(stored, given());
         };
-    }
-
-    private Replacement replacing(View old, List<?> before, @Nullable Object[] after, List<Replacement> within) {
-        for (int at = 0; at < after.length; at++) if (values.get(at) == LEFT_OUT) after[at] = before.get(at);
-        boolean overwrites =
-                given().carriesOver(before.subList(0, type.countIn(old))) || Replacement.anyOverwrites(within);
-        return Components.of(given().record()).replacement(before, given(), Arrays.asList(after), overwrites);
     }
 
     private Draft draft(@Nullable View old, List<?> before, List<Replacement> found) {
@@ -186,19 +179,18 @@ public final class PlainRecord implements Classless {
             for (int field = 0; field < old.bytesCount(); field++) draft.setBytes(field, old.getBytes(field));
         }
         Slot.Sink sink = new RecordLayout.DraftSink(draft);
-        List<Replacement> within = new ArrayList<>();
-        @Nullable Object[] after = new Object[values.size()];
+        List<?> asRead = old == null || keepsCarried || !given().carriesAny()
+                ? null
+                : Components.of(given().record()).completeOver(before.subList(0, type.countIn(old)), given(), found);
         for (int at = 0; at < values.size(); at++) {
             if (values.get(at) == LEFT_OUT) continue;
             if (keepsCarried
                     && naming.carried().contains(type.components().get(at).name())) continue;
             PlainField field = new PlainField(types, type, at);
-            after[at] =
-                    field.over(given().parts.get(at), old != null && field.isMerged() ? before.get(at) : null, within);
-            field.store(after[at], sink);
+            Object was = old != null && field.isMerged() ? before.get(at) : null;
+            field.store(
+                    asRead != null ? asRead.get(at) : field.over(given().parts.get(at), was, found), sink);
         }
-        if (old != null && !keepsCarried && given().carriesAny()) found.add(replacing(old, before, after, within));
-        else found.addAll(within);
         if (!type.isImmutable()) return draft;
         SOURCES.sweep();
         // A copy, since what the table keeps must not lead to the draft.

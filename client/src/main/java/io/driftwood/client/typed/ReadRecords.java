@@ -29,8 +29,6 @@ final class ReadRecords {
     private final List<WeakRecords> stripes =
             Stream.generate(WeakRecords::new).limit(8).toList();
 
-    private final WeakTable<AddedFields.Known> longerObjects = new WeakTable<>();
-
     ReadRecords(Class<?> type) throws IllegalAccessException {
         List<Field> others = Stream.of(type.getDeclaredFields())
                 .filter(field -> !Modifier.isStatic(field.getModifiers())
@@ -41,16 +39,6 @@ final class ReadRecords {
         firstHandle = areHandles && !others.isEmpty() && others.get(0).trySetAccessible()
                 ? MethodHandles.lookup().unreflectGetter(others.get(0)).asType(MethodType.genericMethodType(1))
                 : null;
-    }
-
-    /** Its object had more fields than this program gives one. If those were empty, a newer program has left them so. */
-    void addLonger(Object record, AddedFields.Known fields) {
-        longerObjects.sweep();
-        longerObjects.put(record, fields);
-    }
-
-    AddedFields.@Nullable Known fieldsIfLonger(Object record) {
-        return longerObjects.get(record);
     }
 
     /**
@@ -94,14 +82,12 @@ final class ReadRecords {
     }
 
     void addCopy(Object original, Object copy) {
-        AddedFields.Known fields = fieldsIfLonger(original);
-        if (fields != null) addLonger(copy, fields);
-        else if (has(original)) add(copy);
+        if (has(original)) add(copy);
     }
 
     boolean has(Object record) {
         Ref handle = firstHandleOf(record);
-        if ((handle != null && handle.isTiedTo(record)) || fieldsIfLonger(record) != null) return true;
+        if (handle != null && handle.isTiedTo(record)) return true;
         for (WeakRecords stripe : stripes) {
             synchronized (stripe) {
                 if (stripe.has(record)) return true;

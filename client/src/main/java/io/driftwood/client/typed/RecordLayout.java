@@ -11,7 +11,6 @@ import java.lang.invoke.MethodType;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
@@ -49,7 +48,6 @@ final class RecordLayout {
     private final AddedFields.Known made;
 
     final List<Component> places;
-    private final List<Component> originalPlaces;
     private final MethodHandle decoder;
     private final MethodHandle encoder;
     private final MethodHandle fromComponents;
@@ -80,7 +78,7 @@ final class RecordLayout {
                 .toArray();
         mergedSlots = slots.stream().filter(Slot::isMerged).toList();
         known = countsOf(places);
-        originalPlaces = Component.layOut(originalFields);
+        List<Component> originalPlaces = Component.layOut(originalFields);
         made = originalPlaces.size() > places.size() ? countsOf(originalPlaces) : known;
         try {
             decoder = buildDecoder();
@@ -149,7 +147,6 @@ final class RecordLayout {
             throw RecordShape.unchecked(e);
         }
         boolean isLonger = known.isExceededBy(view);
-        if (isLonger && made.isExceededBy(view)) shape.read.addLonger(record, AddedFields.Known.in(view));
         shape.origins.sweep();
         boolean hasAdded = isLonger && hasAddedFields(view);
         if (hasAdded || (shape.mayHaveMoreInside(stamp) && hasMoreIn(view, Structure.Nulls.COUNT))) {
@@ -197,26 +194,6 @@ final class RecordLayout {
         return fill(AddedFields.of(old, known).draft(known, known), value, null);
     }
 
-    /**
-     * Whether a record that was read has a value of its own for each added field that is in use in the object. An empty one does not
-     * count if this version gives it to every object, since then nobody may have meant it.
-     */
-    boolean coversAddedFields(Object value, View old) {
-        Origin origin = shape.origins.of(value);
-        AddedFields own = origin == null ? null : origin.added();
-        AddedFields.Known had = shape.read.fieldsIfLonger(value);
-        AddedFields replaced = AddedFields.of(old, known);
-        for (AddedFields.Row row : AddedFields.Row.values()) {
-            BitSet lost = replaced.inUse(row);
-            if (own != null) lost.andNot(own.inUse(row));
-            if (had != null && had.count(row) > made.count(row))
-                lost.clear(made.count(row) - known.count(row), had.count(row) - known.count(row));
-            if (!lost.stream().allMatch(at -> row == AddedFields.Row.REFS && goesWithBytes(known.refCount() + at)))
-                return false;
-        }
-        return true;
-    }
-
     /** Whether the object has added fields, even empty ones. */
     boolean isExceededBy(View object) {
         return known.isExceededBy(object);
@@ -229,12 +206,6 @@ final class RecordLayout {
     AddedFields addedTo(Object read, int number) {
         Origin origin = shape.origins.of(read);
         return origin == null || origin.added() == null ? AddedFields.none(number) : origin.added();
-    }
-
-    /** Whether it has only the handles of a value, whose bytes tell if there is one. */
-    private boolean goesWithBytes(int refField) {
-        return originalPlaces.stream()
-                .anyMatch(place -> place.refField() == refField && place.bytesField() != Component.NONE);
     }
 
     /** See {@link Schema#copyOf}. */

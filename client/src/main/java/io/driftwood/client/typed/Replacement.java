@@ -1,8 +1,10 @@
 package io.driftwood.client.typed;
 
 import io.driftwood.client.WrongTypeException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -17,11 +19,23 @@ import java.util.function.Supplier;
  */
 record Replacement(
         String label, boolean overwrites, BooleanSupplier looksSame, Supplier<Object> gone, Supplier<Object> come) {
-    /** See {@code Lookalikes}. */
-    static final Replacement STALE_ORDER = new Replacement("list", true, () -> true, List::of, List::of);
+    /** For a part of a value that overwrites newer data, and so may be stored only with a whole record that changes places. */
+    static Replacement ofPart(String label) {
+        return new Replacement(label, true, () -> true, List::of, List::of);
+    }
 
-    static boolean anyOverwrites(List<Replacement> within) {
-        return within.stream().anyMatch(Replacement::overwrites);
+    /**
+     * Whether the parts of a record that was read would lose newer data, each by itself. They may all the same, if the whole changes places.
+     *
+     * @param merge says whether they lack something, and lists their own replacements
+     */
+    static boolean partsOverwrite(Predicate<List<Replacement>> merge) {
+        List<Replacement> within = new ArrayList<>();
+        try {
+            return merge.test(within) || within.stream().anyMatch(Replacement::overwrites);
+        } catch (WrongTypeException wouldLose) {
+            return true;
+        }
     }
 
     WrongTypeException refusal() {

@@ -52,7 +52,7 @@ final class Rewrites implements Deferred {
         Object written = slot.flatten(value);
         if (object.isPending()) {
             // It has to wait only if an untyped call gave the new object another's list.
-            CompletableFuture<@Nullable Object> stored = storedIn(object, type, slot);
+            CompletableFuture<@Nullable Object> stored = storedIn(object, type, slot, written);
             Object old = hasCome(stored) ? stored.join() : tx.await(stored);
             store(object, slot, old, written);
             return;
@@ -66,7 +66,7 @@ final class Rewrites implements Deferred {
         CompletableFuture<@Nullable Object> earlier =
                 waiting.get(new Target(object.id(), slot.member().position()));
         CompletableFuture<@Nullable Object> stored =
-                earlier == null || hasCome(earlier) ? storedIn(object, type, slot) : earlier;
+                earlier == null || hasCome(earlier) ? storedIn(object, type, slot, written) : earlier;
         if (hasCome(stored)) {
             store(object, slot, stored.join(), written);
             return;
@@ -106,16 +106,18 @@ final class Rewrites implements Deferred {
         return value.isDone() && !value.isCompletedExceptionally();
     }
 
-    private CompletableFuture<@Nullable Object> storedIn(Ref object, Class<?> type, Slot slot) {
+    private CompletableFuture<@Nullable Object> storedIn(
+            Ref object, Class<?> type, Slot slot, @Nullable Object written) {
         // The commit fails if the object is of another type.
         return tx.recall(object)
-                .<@Nullable Object>thenCompose(
-                        view -> isOf(layouts.apply(view), type) ? storedIn(view, slot) : completedFuture(null));
+                .<@Nullable Object>thenCompose(view ->
+                        isOf(layouts.apply(view), type) ? storedIn(view, slot, written) : completedFuture(null));
     }
 
-    /** Gives null if there is nothing to keep, and so seldom has to read the value's handles. */
-    private CompletableFuture<@Nullable Object> storedIn(View object, Slot slot) {
-        if (!slot.hasMoreIn(object, Structure.Nulls.COUNT)) return completedFuture(null);
+    /** Gives null if neither has anything more, and so seldom has to read the value's handles. */
+    private CompletableFuture<@Nullable Object> storedIn(View object, Slot slot, @Nullable Object written) {
+        if (!slot.hasMoreIn(object, Structure.Nulls.COUNT) && !slot.structure().hasMore(written, Structure.Nulls.COUNT))
+            return completedFuture(null);
         Ref list = slot.listIn(object);
         if (list == null) return completedFuture(slot.plainIn(object, index -> index));
         return tx.readAsync(list, Lists.ALONE)
@@ -131,11 +133,12 @@ final class Rewrites implements Deferred {
     }
 
     /**
-     * The fields of an object that is to take another's place, or null if that has nothing more.
+     * The fields of an object that is to take another's place, or null if there is nothing more to them.
      *
-     * @param asRead gives them for a record that was read
+     * @param alone gives them if the record inherits nothing
      */
-    CompletableFuture<@Nullable Draft> replacing(View old, RecordLayout layout, Object value, Supplier<Draft> asRead) {
+    CompletableFuture<@Nullable Successor> replacing(
+            View old, RecordLayout layout, Object value, Supplier<Draft> alone) {
         if (old.type() < TypeRegistry.FIRST_NUMBER) return completedFuture(null);
         RecordLayout oldLayout = layouts.apply(old);
         if (!isOf(oldLayout, layout.type)) {
@@ -143,31 +146,30 @@ final class Rewrites implements Deferred {
             throw Structure.wouldLose("a " + RecordShape.nameOf(layout.type) + " cannot replace " + old
                     + ", which has more than this program knows of");
         }
-        if (!layout.isExceededBy(old) && !layout.hasMoreIn(old, Structure.Nulls.COUNT)) return completedFuture(null);
+        boolean hasMore = layout.isExceededBy(old) || layout.hasMoreIn(old, Structure.Nulls.COUNT);
+        if (!hasMore && !Origins.areAny()) return completedFuture(null);
 
         boolean wasRead = layout.shape.read.has(value);
-        if (wasRead && !layout.coversAddedFields(value, old))
-            throw Structure.wasReadWithLess(layout.type.getSimpleName());
-        Draft draft = wasRead ? asRead.get() : layout.draftOver(old, value);
+        if (wasRead && !hasMore && layout.shape.origins.of(value) == null) return completedFuture(null);
+        Draft draft = wasRead || !hasMore ? alone.get() : layout.draftOver(old, value);
         List<Replacement> within = new ArrayList<>();
         CompletableFuture<List<Replacement>> found = completedFuture(within);
         for (Slot slot : layout.mergedSlots) {
             // This runs the application's code, so it does not wait to be run on the loop.
             Object written = layout.plainOf(slot, value);
-            found = found.<@Nullable Object, List<Replacement>>thenCombine(storedIn(old, slot), (same, stored) -> {
-                if (stored == null) return within;
-                Object merged = slot.merge(stored, written, within);
-                if (!wasRead) slot.storePlain(merged, new RecordLayout.DraftSink(draft));
-                else if (Structure.hasInherited(merged, written))
-                    throw Structure.wasReadWithLess(layout.type.getSimpleName());
-                return within;
-            });
+            found = found.<@Nullable Object, List<Replacement>>thenCombine(
+                    storedIn(old, slot, written), (same, stored) -> {
+                        if (stored == null) return within;
+                        if (!wasRead)
+                            slot.storePlain(slot.merge(stored, written, within), new RecordLayout.DraftSink(draft));
+                        else if (Replacement.partsOverwrite(
+                                own -> Structure.hasInherited(slot.merge(stored, written, own), written)))
+                            within.add(Replacement.ofPart(slot.member().label()));
+                        return within;
+                    });
         }
-        if (wasRead) found = found.thenCompose(same -> objects.of(old, layout, value, draft, within));
-        return found.<@Nullable Draft>thenApply(all -> {
-            exchanges.adding(all).run();
-            return draft;
-        });
+        if (wasRead) found = found.thenCompose(parts -> objects.of(old, layout, value, draft, !parts.isEmpty()));
+        return found.<@Nullable Successor>thenApply(all -> new Successor(draft, exchanges.adding(all)));
     }
 
     /** A record's fields, as writes of a transaction. */

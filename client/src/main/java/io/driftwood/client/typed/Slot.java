@@ -136,6 +136,10 @@ record Slot(
         return member.type().structure().mayHaveMore();
     }
 
+    Structure structure() {
+        return member.type().structure();
+    }
+
     // The rest of this group is only for a slot that is merged, and so holds a float or plain values.
 
     boolean hasMoreIn(View view, Structure.Nulls nulls) {

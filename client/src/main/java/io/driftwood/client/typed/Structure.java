@@ -21,9 +21,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>A map's value is merged with the one that had its key. An element of a list or a set has no name, so it is recognised only if
  *       the writer has left it as it read it.
  *   <li>A record that the writer has left as it read it keeps the components that the writer has {@link Retired}.
- *   <li>A record that was read has just what it was read with, from its {@link Origin} if it has one. If it lacks something that it would
- *       inherit, the write is refused: it may be another thing that is being moved here, or news of the same one. Otherwise it is
- *       listed as a {@link Replacement}, which is refused if it loses other newer data.
+ *   <li>A record that was read has just what it was read with, from its {@link Origin} if it has one. It is listed as a
+ *       {@link Replacement}, which overwrites if it lacks something that it would inherit, or has something else, or if a rule here refuses a part of it.
  *   <li>What is removed, or set to null, goes whole, since that is what the writer asked for.
  *   <li>Where it cannot be told whether something was removed or rewritten, and more was stored in it, the write is refused.
  * </ol>
@@ -55,7 +54,7 @@ interface Structure {
         return true;
     }
 
-    /** Only for a stored value that {@link #hasMore}. */
+    /** Only if either {@link #hasMore}. */
     Object mergeWithMore(Object stored, Object written, List<Replacement> found);
 
     /**
@@ -64,9 +63,10 @@ interface Structure {
      */
     default @Nullable Object merge(@Nullable Object stored, @Nullable Object written, List<Replacement> found) {
         if (written instanceof Partial partial) return complete(stored, partial, found);
-        return stored == null || written == null || !hasMore(stored, Nulls.COUNT)
-                ? written
-                : mergeWithMore(stored, written, found);
+        if (stored == null || written == null) return written;
+        return hasMore(stored, Nulls.COUNT) || hasMore(written, Nulls.COUNT)
+                ? mergeWithMore(stored, written, found)
+                : written;
     }
 
     /** Only what holds records can be given in part. */
@@ -118,11 +118,6 @@ interface Structure {
     static WrongTypeException wouldLose(String what) {
         return new WrongTypeException(what + ", and this write would lose that. Upgrade this program, or remove the"
                 + " value first if it is meant to go");
-    }
-
-    static WrongTypeException wasReadWithLess(String record) {
-        return new WrongTypeException("this " + record + " was read without some newer data that the value it"
-                + " replaces has. To keep that, store a new record. If it is meant to go, remove the value first");
     }
 
     /** Whether a merge has given the written value anything but nulls. */
@@ -187,7 +182,10 @@ interface Structure {
 
         @Override
         public Object mergeWithMore(Object stored, Object written, List<Replacement> found) {
-            return round.apply(stored).equals(written) ? stored : written;
+            if (round.apply(stored).equals(written)) return stored;
+            if (looksSame(stored, written, Sight.KNOWN) && !stored.equals(written))
+                found.add(Replacement.ofPart("number"));
+            return written;
         }
     }
 }

@@ -1,7 +1,6 @@
 package io.driftwood.client.typed;
 
 import io.driftwood.client.BadArgumentException;
-import io.driftwood.client.Draft;
 import io.driftwood.client.Expectations;
 import io.driftwood.client.ImageBuilder;
 import io.driftwood.client.LeasedMessage;
@@ -182,24 +181,27 @@ public final class TypedTransaction implements Context {
      * @throws io.driftwood.client.WrongTypeException if that cannot be kept
      */
     public <T extends Record> Handle<T> createInPlaceOf(Handle<?> old, T value) {
-        return Handle.of(typeOf(value), tx.create(encodeInPlaceOf(tx.await(tx.recall(old.ref())), value)));
+        Successor next = encodeInPlaceOf(tx.await(tx.recall(old.ref())), value);
+        Ref made = tx.create(next.draft());
+        next.onStored().run();
+        return Handle.of(typeOf(value), made);
     }
 
     /** For collections: the same, as the untyped calls take it, for an object that this transaction has read. */
-    public Draft encodeInPlaceOf(View old, Object value) {
-        CompletableFuture<Draft> draft = replacing(old, value);
+    public Successor encodeInPlaceOf(View old, Object value) {
+        CompletableFuture<Successor> draft = replacing(old, value);
         return draft.isDone() && !draft.isCompletedExceptionally() ? draft.join() : tx.await(draft);
     }
 
-    public CompletableFuture<Draft> encodeInPlaceOfAsync(View old, Object value) {
+    public CompletableFuture<Successor> encodeInPlaceOfAsync(View old, Object value) {
         return schema.withTypes(CompletableFuture.completedFuture(old)).thenCompose(known -> replacing(known, value));
     }
 
-    private CompletableFuture<Draft> replacing(View old, Object value) {
+    private CompletableFuture<Successor> replacing(View old, Object value) {
         if (value instanceof PlainRecord plain) return plain.draftOver(old, tx);
         return rewrites()
                 .replacing(old, schema.layoutFor(value), value, () -> schema.encodeInPlaceOf(old, value))
-                .thenApply(merged -> merged != null ? merged : schema.encode(value));
+                .thenApply(merged -> merged != null ? merged : Successor.of(schema.encode(value)));
     }
 
     private Rewrites rewrites() {
