@@ -15,7 +15,7 @@ To cap every threshold at the default deadline's was weighed, and not built. A p
 An independent check then ran a loader with a deadline of ten minutes on a healthy cluster. Of 60,000 puts in 3 s, 26,600 were refused, where the last release's client did them all in 8 s. So were 5,440 of 20,000 that were queued in 812 ms.
 That is worse than this bug. The client can't tell such a loader from an overload, since both queue seconds of work that their deadline allows.
 
-**A second attempt, not kept** ([the patch](long-deadline-prolongs-overload.patch)). It refuses nothing more. Once a queue has stood for 2 s, new calls pass it, one for each two old ones, while the old would still be done in time at half their pace.
+**A second attempt, not kept** ([the patch](../slow-shards/passing-the-backlog.patch)). It refuses nothing more. Once a queue has stood for 2 s, new calls pass it, one for each two old ones, while the old would still be done in time at half their pace.
 The test below then passes, and so does the loader's. But a flood was no longer refused at all in `anOverloadThatFillsTheQueueIsStillShed`. Worse, a write that says "loaded" would overtake the seconds of writes that a loader had not waited for.
 The manual allows that, but such programs work today. A backlog that was let in must be done first, passed or dropped, and each of those harms a program that meant to queue it.
 
