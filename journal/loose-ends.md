@@ -3,6 +3,39 @@
 **Decision.** Keep each failure or lead that had no bug's file, as it was written, with what became of it: **fixed**, **no bug**, **open** with a file in [bugs/](bugs/README.md), or **not traced**.
 A seed gives another run once any schedule changes, so replay it at the commit that is named.
 
+## The 23 that were left at `6d3f2db9`
+
+An independent check numbered them. A verdict is from reading, unless it names a run. **Much is still not traced,** but none of that is a loss or a wrong answer.
+
+| | what was seen | verdict |
+|---|---|---|
+| U1 | Seed 9315 lost confirmed writes | **Fixed:** [repair-puts-majority-on-one-host](bugs/repair-puts-majority-on-one-host.md) |
+| U2 | The audit at full size never ended | **Fixed:** [it goes in pieces](audit-in-pieces.md), and took 85 s at full size |
+| U3 | No backup had finished at full size | **Fixed in part:** [backup-starts-again-from-nothing](bugs/backup-starts-again-from-nothing.md). [400 shards and 20 GiB](../results/large-backup.md) were backed up beside restarts, and restored. 175 GiB **has not been run** |
+| U4 | A zone's restart failed 745,000 calls at 400 nodes | **Mostly fixed,** with [shards going back in turn](returning-node.md). The [next run](time-at-full-size.md) failed 812, which are **not traced** |
+| U5 | 0.6% failed at 400 nodes with no fault | **Mostly fixed:** 143 of 84 million did in that run, and none for the pause or the coordinator's death. Most later ones were [starved-leader-refuses-calls](bugs/starved-leader-refuses-calls.md). The 143 are **not traced** |
+| U6 | 1,000 nodes failed 5% | **Not settled.** [Packets are now saved](scarce-packets.md), but only the simulator has run at that size |
+| U7 | A relay that is cut off holds its senders for 9.5 s among 400 nodes | **Not traced,** or measured again |
+| U8 | A collapse from cold, with collector turns of 42 and 47 ms | **Not traced.** Several long turns have since been bounded, but none is shown to be those |
+| U9 | A restarted node took 25 s to vote, and calls failed | **Fixed in part:** it takes [12 to 15 s](returning-node.md). [cold-hand-back](bugs/cold-hand-back.md) is what is left, and **has no test** |
+| U10 | A follower stayed 800 MB behind on a stalling disk | **Probably fixed:** [followers-fall-behind](bugs/followers-fall-behind.md) and [slow-replay](bugs/slow-replay.md). Such a disk was not tried again |
+| U11 | Torture's waits of 13 to 63 ms, and seed 9402 | **Not traced.** The nodes had fewer cores than the promise asks for, but there was no control |
+| U12 | 165 slow calls beside one fault, and 21 past their deadlines | **Open,** by their symptoms: [standing-queue](bugs/standing-queue.md) and [queued-moves](bugs/queued-moves.md). The 21 are **not traced.** The judge now measures stalls, which would tell |
+| U13 | Calls failed as credentials changed | **One cause is fixed:** [withdrawal-deposes-every-leader](bugs/withdrawal-deposes-every-leader.md). Those three seeds may have had another, and are **not traced** |
+| U14 | A zone's restart failed 25 calls | **Open:** 21 were standing-queue. Six restarts under a load with no conflicts later failed none. Four calls of a long transaction are **not traced** |
+| U15 | The `embedded` tests once never ended, an import was slow, and two scripts don't finish | **Not traced.** A blocked caller now times its own wait, so a lost answer would fail its test |
+| U16 | Seeds 11008981 and 11014487 | **Open:** [small-queue-stops-cycles](bugs/small-queue-stops-cycles.md). Replayed at `d0293a16`, their queues hold 10 references, and shards give up 61 and 99 cycles. With production's queue both pass. Seed 1336 had that queue too |
+| | Seed 11013455 | **Open:** [tester-core-1](bugs/tester-core-1.md), and nothing is lost. Replayed there, the scene deleted a file that did not matter yet, and so called the disk mended. It was a checkpoint by the power cut 200 ms later, and the simulated operator had no leave to act |
+| | Seeds 11000836, 22008675 and 266 | The first two are **probably** slow-replay, which is fixed. The last was of a state that was never committed, and **can't be traced** |
+| U17 | References may repeat after two restores | **No bug.** They may after one too (H9). So an id names its cluster, and a restored one refuses all others (H11, `FoundingPlanTest.aRestoredClusterTakesOnlyItsOwnIdsEvenAfterASalvage`). To convert an id is right only if it is from before the backup, and no shard that was added since has such an object. **What remains** is in the guarantees: some clusters that 0.1.0 restored or salvaged have no record of a restore, and take a bare id. Nothing on their disks could tell |
+| U18 | Two gaps in anchors | One is **fixed,** and the change of address is **no bug:** [stuck-group-shields-former-disk](bugs/stuck-group-shields-former-disk.md). Both were shown only in virtual time |
+| U19 | A second salvage may lose writes | **No bug.** It loses only a write that was left on one disk by the first loss, when that disk goes too, and it says so first. What was on two disks stays on two, which the simulator checks in foundings that it interrupts ([founded-on-one-disk](bugs/founded-on-one-disk.md)) |
+| U20 | Frames that are dropped between loops are not told to credit | **No bug.** Nor are those that any link drops. The program finds the loss, and sends them again (A5) |
+| | A slow relay, a slow disk that went unnoticed, and a network that slows a hundredfold | **Not traced,** or measured again |
+| U21 | `/ready` opened with all four shards a voter short | **Probably no bug.** Of four settled nodes, the one that was away has only three of them. The script counts all four if its `status` prints nothing, and its links were throttled. That is not shown |
+| U22 | Paused nodes stopped cleanly as they woke | **Not traced.** Only a signal does that, and two unrelated clusters once had one in the same second |
+| U23 | Writers' p99 beside a view, a slower `add`, and one deadline for bulk calls | The first two are **not traced.** The last is **no bug,** and the changelog says what to do |
+
 ## Two seeds of 4,000, at `42db0915`
 
 | seed | it says | what is known |
