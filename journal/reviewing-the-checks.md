@@ -15,17 +15,25 @@ Each was read by someone who had not written it, beside the check of that releas
 | `InheritanceTest`, and two of `OlderWritersTest` | **As strict.** Each move that they made is now refused, as 0.2.0's manual said, and they assert the refusal. Two of the moves that they now make would also pass if the record inherited, but those refusals, and the other keys, tell the two apart |
 | `FreedMemoryTest` | **Was looser, and is restored as far as it can be.** For a while it asked only that the helper had some task. It now counts what the kernel gets back, which is 0.91 of what was freed, since live neighbours share pages. Its bound of 0.6 would have let a sweep discard a third by itself, and is now 0.75 |
 | Torture's `KeptShipments` | **Stricter for what it is for.** No judgment changed, and it catches its planted bug again. But the cycles that it asks for no longer mark 13 million live references. The outside check's `World` still has those, beside every fault |
+| `WatchesTest`'s turn | **Stricter.** It had asserted the bug, that the rest are woken unread. It now pins what the first turn looks at, and that later ones do all the rest |
+| `PacketCountTest` after a pause | **A little looser, and restored.** The ratio needs 2 s of samples, but those ran 1.5 s past the old end, which gave the cluster longer to recover. They now end there, and the ratio is 49 where 20 is asked |
+| The simulator's price of requests | **Sound.** A request that is refused unread no longer grows costlier with the others, as on a real node. One that runs now costs even if it is never answered |
+| `OverloadTest`'s slow leader | **Narrower, and restored.** The leader is as slow, but is now told that its host took the time, which is what the fix acts on. The old scene still fails 1,100 replans, and is back as the test of [slow-leader-refuses-calls](bugs/slow-leader-refuses-calls.md) |
+| `NarrowLinksTest` | **Stricter.** Its bytes can't be packed, and the writes must succeed. The network now sends a large frame by windows, as TCP does, and `large-frame-is-silence` is planted for it |
+| `LateCommandTest`'s far operator | **Sound.** No fix could have passed the old one, whose frames never arrived. They still wait 50 ms and a listing each |
+| `IndexUpgradeTest` | **As strict, for what this build can meet.** The programs of both releases still run throughout. The refusals that it lost were those of protocol 10, which is no longer spoken |
 
 Three checks were blind.
 
 | what | now |
 |---|---|
 | `tombstones-left-in-index` survived 400 seeds | It is scripted. `AddedIndexTest.aFinishedBuildLeavesNoTombstone` counts them in the index's own nodes, and catches it |
-| The bug planted in `map.expect` | It is `expected-key-not-guarded`, which had been put back. |
-| A seed that waited too long made no checks of safety | It now heals, audits and checks its histories, and what those find is its verdict (`World.despiteTimeOut`, `TimeOutTest`). |
+| The bug planted in `map.expect` | It is `expected-key-not-guarded`, which had been put back. Seed 17 catches it, and passes without it |
+| A seed that waited too long made no checks of safety | It now heals, audits and checks its histories, and what those find is its verdict (`World.despiteTimeOut`, `TimeOutTest`). With a time-out forced after the storm, 25 seeds reported nothing else, and one of 25 caught the planted `expectation-not-checked` |
 
 The outside judge let every call be 60 ms late. It now allows 2 ms for the client's timers, and a stall that the program has measured at the call's start or after its deadline. Its first run found [calls-end-a-tick-late](bugs/calls-end-a-tick-late.md).
-On crowded cores the measured stalls are tens of milliseconds, so there it says little. The changes in these two tables and this one have had no second reading.
+Its model caught all six spoilt records, and its owners ten kinds of wrong answer when they forgot one write in 300.
+On crowded cores the measured stalls are tens of milliseconds, so there it says little. What this review restored or added has had no second reading.
 
 ## Changes since `c0f53b60`
 

@@ -682,6 +682,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [restart-beside-a-death](restart-beside-a-death.md) | a process that crashes beside a dead node leaves their shards waiting for an operator | **open** |
 | [restored-key-leaves-derived-index](restored-key-leaves-derived-index.md) | a search by a derived key missed a restored entry, and a view's | fixed |
 | [size-in-a-views-scope](size-in-a-views-scope.md) | a live map's `size` took a view's scope, and gave the live size | fixed |
+| [slow-leader-refuses-calls](slow-leader-refuses-calls.md) | a leader that turns slow, but is not starved, keeps the lead while calls fail | **open** |
 | [slow-link-expires-program](slow-link-expires-program.md) | no connection can be made over a round trip of a second | fixed |
 | [transaction-keeps-all-it-read](transaction-keeps-all-it-read.md) | a transaction that read more than the Java heap holds ended its program | fixed |
 | [two-of-three-come-back](two-of-three-come-back.md) | after all three replicas have crashed, two of them wait for the third | **open** |

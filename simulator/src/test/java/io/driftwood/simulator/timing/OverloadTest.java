@@ -9,10 +9,13 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.driftwood.raft.MemberStatus;
 import io.driftwood.simulator.cluster.Machine;
 import io.driftwood.simulator.world.CostModel;
+import io.driftwood.simulator.world.SimulatedHost;
+import io.driftwood.testing.KnownBug;
 import io.driftwood.testing.Slow;
 import io.driftwood.wire.Refs;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -102,10 +105,20 @@ class OverloadTest {
     /** Its followers could serve the shard. */
     @Test
     void aLeaderWhoseMachineTurnsTooSlowGivesWayBeforeCallsFail() {
+        assertNoCallFailsAfter(host -> host.starveRequests(500));
+    }
+
+    @Test
+    @KnownBug("slow-leader-refuses-calls")
+    void soDoesOneThatIsAsSlowWithNoSignOfIt() {
+        assertNoCallFailsAfter(host -> host.makeRequestsCostlier(500));
+    }
+
+    private static void assertNoCallFailsAfter(Consumer<SimulatedHost> slowing) {
         try (var timed = new TimedCluster(8, 2, 256, CostModel.ORDINARY, 1)) {
             timed.offer(1500);
             timed.run(SECOND);
-            timed.cluster.machines().getLast().host().starveRequests(500);
+            slowing.accept(timed.cluster.machines().getLast().host());
             ReplanTimes times = timed.run(8 * SECOND);
             assertEquals(0, times.refused() + times.failed());
         }

@@ -76,12 +76,14 @@ class PacketCountTest {
             assertEquals(0, during.failed() + during.refused());
             assertTrue(during.doneMs(100) < 1000, "the longest took " + during.doneMs(100));
             paused.resume();
-            timed.run(7 * SECOND);
-            Map<MessageType, Double> frames = new EnumMap<>(framesForEachReplan(timed));
-            assertDefersDeliveries(frames);
+            timed.run(5500 * MS);
             // Only some fifty reads leave their shard in half a second by now, which is too few for a ratio of twenty.
-            for (int more = 0; more < 3; more++)
+            Map<MessageType, Double> frames = new EnumMap<>(MessageType.class);
+            for (int earlier = 0; earlier < 3; earlier++)
                 framesForEachReplan(timed).forEach((type, count) -> frames.merge(type, count, Double::sum));
+            Map<MessageType, Double> last = framesForEachReplan(timed);
+            assertDefersDeliveries(last);
+            last.forEach((type, count) -> frames.merge(type, count, Double::sum));
             assertReadsGoByConvoy(frames);
         }
     }
