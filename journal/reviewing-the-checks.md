@@ -22,6 +22,7 @@ Each was read by someone who had not written it, beside the check of that releas
 | `NarrowLinksTest` | **Stricter.** Its bytes can't be packed, and the writes must succeed. The network now sends a large frame by windows, as TCP does, and `large-frame-is-silence` is planted for it |
 | `LateCommandTest`'s far operator | **Sound.** No fix could have passed the old one, whose frames never arrived. They still wait 50 ms and a listing each |
 | `IndexUpgradeTest` | **As strict, for what this build can meet.** The programs of both releases still run throughout. The refusals that it lost were those of protocol 10, which is no longer spoken |
+| `UnlistedBirthplaceTest` | **As strict.** It waits a second, so that maps on their way are lost before the link heals. One that arrived would list the birthplace, against the test's premise. No assertion changed |
 
 Three checks were blind.
 
