@@ -37,6 +37,7 @@ final class BackupCommand implements Runnable {
                 manifest = client.backUp(new Progress(files));
             } catch (RuntimeException failure) {
                 files.giveUp();
+                if (failure instanceof UncheckedIOException unwritten) throw unwritten.getCause();
                 throw new CommandException(
                         "there is no backup: " + (failure instanceof BackupException ? failure.getMessage() : failure));
             }
@@ -45,7 +46,10 @@ final class BackupCommand implements Runnable {
                     + manifest.shards().size() + " shards, " + Units.bytes(manifest.bytes()) + ", in "
                     + Units.time((System.nanoTime() - beganNs) / 1_000_000) + ".");
         } catch (IOException e) {
-            throw new CommandException("there is no backup: " + e);
+            // The other kinds say only which file it was.
+            boolean isPlain = e.getClass() == IOException.class;
+            throw new CommandException(
+                    "there is no backup: cannot write to " + to + ": " + (isPlain ? e.getMessage() : e));
         }
     }
 

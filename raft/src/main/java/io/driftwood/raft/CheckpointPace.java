@@ -4,6 +4,7 @@ import io.driftwood.raft.pacing.Throttle;
 import io.driftwood.raft.pacing.TurnClock;
 import io.driftwood.storage.DiskBudget;
 import io.driftwood.storage.Storage;
+import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,10 @@ final class CheckpointPace {
 
     private final Storage storage;
     private final Throttle minRate;
+
+    /** Those of a backup's cuts that have chunks left to write, in the order that they began. */
+    private final ArrayDeque<Checkpointer> cuts = new ArrayDeque<>();
+
     private long paidBytes;
     private @Nullable Checkpointer large;
 
@@ -64,7 +69,21 @@ final class CheckpointPace {
         return large == checkpointer;
     }
 
+    /** Cuts begin together. Were they written together, none could be copied until all were done. */
+    void queueCut(Checkpointer checkpointer) {
+        cuts.add(checkpointer);
+    }
+
+    boolean isBehindAnotherCut(Checkpointer checkpointer) {
+        return cuts.peekFirst() != checkpointer && cuts.contains(checkpointer);
+    }
+
+    void leaveCuts(Checkpointer checkpointer) {
+        cuts.remove(checkpointer);
+    }
+
     void release(Checkpointer checkpointer) {
+        leaveCuts(checkpointer);
         if (large == checkpointer) large = null;
     }
 }
