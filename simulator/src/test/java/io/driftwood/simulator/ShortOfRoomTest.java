@@ -18,7 +18,9 @@ import io.driftwood.node.LoopCounts;
 import io.driftwood.node.ServerNode;
 import io.driftwood.simulator.cluster.Machine;
 import io.driftwood.simulator.cluster.Tuning;
+import io.driftwood.testing.KnownBug;
 import io.driftwood.testing.Slow;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -195,6 +197,36 @@ class ShortOfRoomTest extends ThreeNodeCase {
     void andIfOneOfANodesLogsHoldsNextToNothing(boolean keepsWriting) {
         cluster.loops(List.of(LoopCounts.of(2)));
         assertWritesGoOn(keepsWriting);
+    }
+
+    @Test
+    void andIfShardsOfThreeSizesTakeTurnsWithTheReserve() {
+        assertUnequalShardsGoOn(0);
+    }
+
+    @Test
+    @KnownBug("reserve-lost-to-other-writer")
+    void andIfItNowAndThenTakesRoomThatIsPassingBetweenThem() {
+        assertUnequalShardsGoOn(1);
+    }
+
+    private void assertUnequalShardsGoOn(int contendedPercent) {
+        AsyncScope heap = load().async();
+        List<Ref> pages = new ArrayList<>();
+        for (int i = 0; i < PAGES / 3; i++)
+            pages.add(await(
+                    heap.allocate(Place.onShard(i % 4 == 0 ? 1 : 3), Draft.of().bytes(page()))));
+        pages.add(await(heap.allocate(Place.onShard(SHARD), Draft.of().bytes(page()))));
+        world.runFor(3 * SECOND);
+        for (Machine machine : cluster.machines()) machine.disk().contend(contendedPercent);
+        List<Ref> busy = List.of(pages.get(0), pages.get(1), pages.getLast());
+        for (int write = 0; write < 3000; write++) {
+            for (Machine machine : cluster.machines()) machine.disk().fill();
+            assertNull(
+                    await(heap.setBytes(busy.get(write % 3), 0, page()).handle((_, failure) -> failure)),
+                    "write " + write);
+            world.runFor(10 * MS);
+        }
     }
 
     @Test
