@@ -13,7 +13,7 @@
 - A named record lists each kept cut and its file, so that a start does not take the file for a spare. If the checkpoint was not finished, the replay of the log begins it again as it passes the cut.
 - A new step, `fetch`, says at which chunk and byte to go on, so nothing is read or sent twice. Its answer names the file. The command refuses to join two, since the same state can be written in other chunks.
 - The command reads the other shards while a source is away. It gives up once it has stood idle for as long as it had worked, which is what a new cut would cost, or after ten minutes.
-- A cut lapses 15 s after the command's last word. Those seconds are counted singly, so a paused node does not lose it. Each shard's cut is let go as soon as it has been copied.
+- A cut lapses 15 s after the command's last word. That is counted in ticks, so a paused node does not lose it. Each shard's cut is let go as soon as it has been copied.
 - Beside restarts some lead has nearly always moved since the status, so the cut is tried at each member. Failures before the cut cost the cluster nothing, and are not counted for 30 s. Nor are the doublings of the hold.
 
 **What was weighed.** Two members could keep each cut. That would also outlast a death, but not a rolling restart, which comes to both. And both followers would write a checkpoint at once, so that every commit waited for one of them.

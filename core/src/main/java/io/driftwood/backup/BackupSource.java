@@ -23,12 +23,11 @@ public final class BackupSource {
     static final String BUSY = "another backup is under way, or was until a moment ago";
 
     /**
-     * A command that has been killed must not keep a file, or the next backup waiting, for long. The seconds are counted one by one, so
+     * A command that has been killed must not keep a file, or the next backup waiting, for long. It is counted in reviews, so
      * that a pause of this node is not taken for the command's silence.
      */
-    private static final int LAPSE_SECONDS = 15;
+    private static final long LAPSE_NS = 15_000_000_000L;
 
-    private static final long SECOND_NS = 1_000_000_000L;
     private static final long MAX_HOLD_MS = 1000;
     private static final int ANSWER_BYTES = 128 << 10;
 
@@ -42,7 +41,7 @@ public final class BackupSource {
         @Nullable
         CheckpointReader file;
 
-        int silentSeconds;
+        long silentNs;
 
         Reading(CutCopy copy) {
             this.copy = copy;
@@ -74,7 +73,7 @@ public final class BackupSource {
         }
         Reading reading = byShard.get(step.shard());
         if (reading != null && reading.copy.token() != step.token()) reading = null;
-        if (reading != null) reading.silentSeconds = 0;
+        if (reading != null) reading.silentNs = 0;
         switch (step.kind()) {
             case EXPECT -> {
                 if (reading == null) expect(step, request);
@@ -115,12 +114,15 @@ public final class BackupSource {
     private void begin(CutCopy copy) {
         var reading = new Reading(copy);
         byShard.put(copy.group(), reading);
-        endWhenForsaken(reading);
+        review(reading);
     }
 
-    private void endWhenForsaken(Reading reading) {
-        if (reading.silentSeconds++ == LAPSE_SECONDS) end(reading);
-        else if (byShard.get(reading.copy.group()) == reading) loop.schedule(SECOND_NS, () -> endWhenForsaken(reading));
+    private void review(Reading reading) {
+        if (byShard.get(reading.copy.group()) != reading) return;
+        if (reading.copy.makeWayForLog()) reading.closeFile();
+        if (reading.silentNs >= LAPSE_NS) end(reading);
+        else loop.schedule(CutCopy.REVIEW_NS, () -> review(reading));
+        reading.silentNs += CutCopy.REVIEW_NS;
     }
 
     private void end(Reading reading) {

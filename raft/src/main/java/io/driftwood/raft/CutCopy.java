@@ -1,7 +1,6 @@
 package io.driftwood.raft;
 
 import io.driftwood.raft.log.LogPosition;
-import io.driftwood.storage.DiskBudget;
 import io.driftwood.storage.KeptCuts;
 import io.driftwood.storage.Storage;
 import io.driftwood.storage.StoredCheckpoint;
@@ -13,6 +12,11 @@ import org.jspecify.annotations.Nullable;
  * is closed. So a slow reader costs no memory, and neither later checkpoints nor a restart displace it.
  */
 public final class CutCopy implements AutoCloseable {
+    public static final long REVIEW_NS = 100_000_000;
+
+    /** A log has no room for a moment after each checkpoint, until it is trimmed. */
+    private static final int MAX_REVIEWS_IN_THE_WAY = 5;
+
     /** How far it has got. */
     public sealed interface State {}
 
@@ -38,6 +42,7 @@ public final class CutCopy implements AutoCloseable {
     /** 0 until the reader knows which cut it wants. Until then each one displaces the last. */
     private long wantedIndex;
 
+    private int reviewsInTheWay;
     private boolean isClosed;
 
     CutCopy(int group, long token, @Nullable Member member, Storage storage) {
@@ -105,19 +110,31 @@ public final class CutCopy implements AutoCloseable {
             state = new Awaited();
             takenIndex = 0;
             keep(index, null);
-        } else if (state instanceof Ready ready) {
-            String why = fault(ready.checkpoint, term);
-            if (why != null) become(index, new Failed(why));
+        } else if (state instanceof Ready ready && termOf(ready.checkpoint) != term) {
+            become(index, new Failed("has another leader's entry in place of the cut"));
         }
         return state;
     }
 
-    private @Nullable String fault(StoredCheckpoint checkpoint, int term) {
-        if (LogPosition.read(Reader.of(checkpoint.metadata())).term() != term)
-            return "has another leader's entry in place of the cut";
-        if (checkpoint != current() && storage.budget().pressure() == DiskBudget.Pressure.URGENT)
-            return "needed the room on its disk before the copy had been read";
-        return null;
+    private static int termOf(StoredCheckpoint checkpoint) {
+        return LogPosition.read(Reader.of(checkpoint.metadata())).term();
+    }
+
+    /**
+     * S9. Gives the file up if the log has had no room for some time, and says whether it has. Call it each {@link #REVIEW_NS}, whether or
+     * not anybody is reading. Its reader must then be closed.
+     */
+    public boolean makeWayForLog() {
+        boolean isInTheWay = state instanceof Ready ready
+                && ready.checkpoint != current()
+                && storage.budget().logRoomBytes() <= 0;
+        reviewsInTheWay = isInTheWay ? reviewsInTheWay + 1 : 0;
+        if (reviewsInTheWay <= MAX_REVIEWS_IN_THE_WAY) return false;
+        become(
+                takenIndex,
+                new Failed("needed the room on its disk before the copy had been read."
+                        + " Give it more `disk`, or back up over a faster link"));
+        return true;
     }
 
     private @Nullable StoredCheckpoint current() {

@@ -375,7 +375,8 @@ public final class DiskBudget {
      * for them. With none to wait for it is worth a try, since it may pack well.
      */
     public boolean mayBeginCheckpoint(long bytes) {
-        long passingBytes = disk.promisedBytes() + disk.bytes(Use.UNFINISHED) + disk.bytes(Use.SUPERSEDED);
+        long passingBytes =
+                disk.promisedBytes() + disk.bytes(Use.UNFINISHED) + disk.bytes(Use.SUPERSEDED) + disk.bytes(Use.CUT);
         return passingBytes == 0 || hasRoomForFile(bytes);
     }
 
@@ -386,6 +387,7 @@ public final class DiskBudget {
     public Pressure pressure() {
         if (hasLargeEntryWaiting) return Pressure.URGENT;
         // No haste frees a checkpoint that a follower is being sent, and that follower needs the log after it.
+        // A backup's cut is no room, though: the log must make do without it.
         long roomBytes = logRoomBytes() + disk.bytes(Use.SUPERSEDED);
         long logBytes = disk.bytes(Use.LOG);
         return roomBytes >= logBytes

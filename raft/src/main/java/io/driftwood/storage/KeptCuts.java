@@ -38,7 +38,10 @@ public final class KeptCuts {
     void recover(Finder finder) {
         byte[] saved = records.get(RECORD);
         if (saved == null) return;
-        for (Cut cut : Reader.of(saved).list(in -> read(in, finder))) byGroup.put(cut.group, cut);
+        for (Cut cut : Reader.of(saved).list(in -> read(in, finder))) {
+            byGroup.put(cut.group, cut);
+            if (cut.checkpoint != null) cut.checkpoint.setCut(true);
+        }
     }
 
     private static Cut read(Reader in, Finder finder) {
@@ -60,6 +63,7 @@ public final class KeptCuts {
         if (cut.equals(byGroup.get(cut.group))) return;
         if (cut.checkpoint != null) cut.checkpoint.retain();
         replaced(byGroup.put(cut.group, cut));
+        if (cut.checkpoint != null) cut.checkpoint.setCut(true);
     }
 
     public void forget(int group) {
@@ -67,7 +71,10 @@ public final class KeptCuts {
     }
 
     private void replaced(@Nullable Cut former) {
-        if (former != null && former.checkpoint != null) former.checkpoint.release();
+        if (former != null && former.checkpoint != null) {
+            former.checkpoint.setCut(false);
+            former.checkpoint.release();
+        }
         var out = new Writer();
         out.list(all(), KeptCuts::write);
         records.put(RECORD, out.toArray(), () -> {});

@@ -25,6 +25,8 @@ final class MeteredDisk implements Disk {
         KEPT,
         /** A checkpoint that has a successor, and goes once that is durable and nobody reads it. */
         SUPERSEDED,
+        /** The same, but a backup keeps it, perhaps for hours (K3). */
+        CUT,
         SET_ASIDE,
         /** It holds nothing, and can be written over or removed. */
         SPARE

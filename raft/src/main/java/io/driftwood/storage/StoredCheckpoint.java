@@ -10,6 +10,8 @@ public final class StoredCheckpoint {
     private final CheckpointFile file;
     private int users = 1;
     private boolean claimed;
+    private boolean isSuperseded;
+    private boolean isCut;
     private @Nullable String damage;
 
     StoredCheckpoint(CheckpointStore store, int group, CheckpointFile file) {
@@ -92,7 +94,14 @@ public final class StoredCheckpoint {
 
     /** Its group will release it soon. */
     void superseded() {
-        store.disk.mark(file.name(), MeteredDisk.Use.SUPERSEDED);
+        isSuperseded = true;
+        store.disk.mark(file.name(), isCut ? MeteredDisk.Use.CUT : MeteredDisk.Use.SUPERSEDED);
+    }
+
+    /** Whether it is one of the {@link KeptCuts}. */
+    void setCut(boolean kept) {
+        isCut = kept;
+        if (isSuperseded) superseded();
     }
 
     void release() {
