@@ -40,3 +40,10 @@ All the data passes through the machine that runs `backup`, though not through a
 One run, on four cores of a crowded machine, so it only steers. Four nodes had three cores, and the command shared the fourth with the planner, at 5,000 replans a second. Steps of 8 s ran in turn without a backup and with one.
 Their p99 was 25.6 and 89.3 ms, 22.6 and 34.4, and 18.4 and 24.2. The aim is a rise of at most a half, and two of the three missed it. How much is due to the shared core is not known, and full load has not been tried.
 Each backup took 105 or 106 MiB for a heap of 109, and 5 to 6 s.
+
+## Keeping the link busy
+
+A loop's cuts all begin at once, and used to share its 33 MB/s of checkpoints, so they all ended together. With 830 MB in 16 cuts on each node, nothing could be copied for 23 s.
+They are now written one after another, unless one has much to copy on write, and the copy begins after 2 s. [The runs](../results/large-backup.md) have the figures.
+
+A cut still can't be read while it is being written, and a loop writes no faster for a backup. So a few nodes, or nodes with one large shard each, can't fill a quick link.

@@ -521,7 +521,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [replica-that-fits-not-loaded](replica-that-fits-not-loaded.md) | a node with several loops and a little less memory waits 30 s to load a replica that fits | fixed |
 | [report-pauses-program](report-pauses-program.md) | a report of millions of handles makes enough garbage to pause the program's JVM | fixed |
 | [requeue-reorders-only-consumer](requeue-reorders-only-consumer.md) | a consumer that stopped at an unreadable message left the queue out of order | fixed |
-| [reserve-lost-to-other-writer](reserve-lost-to-other-writer.md) | nodes give their reserve of disk away to other software, and then take no write | fixed |
+| [reserve-lost-to-other-writer](reserve-lost-to-other-writer.md) | nodes give their reserve of disk away to other software, and then take no write | **open** |
 | [restart-ages-outage-garbage](restart-ages-outage-garbage.md) | a new coordinator keeps all that was allocated earlier in an outage | fixed |
 | [restart-as-a-move-ends](restart-as-a-move-ends.md) | a graceful restart in a move's last step leaves its shard waiting for a dead zone | fixed |
 | [restart-beside-cut-link](restart-beside-cut-link.md) | a restart beside a cut link leaves every group without a leader | fixed |
@@ -760,6 +760,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [view-server-keeps-withdrawn-token](view-server-keeps-withdrawn-token.md) | a view server that could not use its new credentials went on admitting a withdrawn token | fixed |
 | [views-of-another-cluster](views-of-another-cluster.md) | a command or a program took another cluster's view for its own | fixed |
 | [views-starve-backup](views-starve-backup.md) | views that followed each other kept a backup out | fixed |
+| [kept-cut-fills-disk](kept-cut-fills-disk.md) | a slow backup of one large shard filled its source's disk | fixed |
 | [held-needs-memory-for-each-object](held-needs-memory-for-each-object.md) | `held` and `why` needed a Java heap that grew with the cluster's | fixed |
 | [cold-hand-back](cold-hand-back.md) | near the peak rate, calls can fail as a restarted node takes its shard back | fixed, but it is still slow |
 | [new-leader-counts-unheard-voters](new-leader-counts-unheard-voters.md) | a new leader made a change that it could not commit | fixed |

@@ -12,3 +12,5 @@ To go through both side by side, as was proposed, needs one order, and a map tha
 **Test.** `ExportSinceTest.aMillionObjectsNeedNoLargerJavaHeapThanAFew`.
 
 **Cost.** A look-up for each line, and no digest. An object whose bytes are the same is no longer turned into text. It was not timed.
+
+**What is left.** Two backups of 2.4 GiB still ran out of a Java heap of 96 MiB, since each open backup caches a thirty-second of its size. The cache is now at most an eighth of the Java heap. Its index still takes up to 2% of a backup's size, so the memory is small, but not bounded.

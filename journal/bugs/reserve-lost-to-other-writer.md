@@ -1,6 +1,6 @@
 # reserve-lost-to-other-writer: nodes give their reserve of disk away to other software, and then take no write
 
-**Status.** Fixed, in every case that has been shown. A slow leak is suspected, and the known issues say so.
+**Status.** Open, where the other writer is quick enough to take room as it passes between files. Every case that has been shown on real processes is fixed.
 
 **Found by** an independent check.
 
@@ -21,7 +21,18 @@ The script passes. So did a copy whose other writer never sleeps. Both use a tmp
 
 **What is left to try.** A page is still free for an instant, so a writer that tries without a pause wins one now and then. Only files that are never cut could close that gap, which needs a checkpoint to be made of several, and so a new format.
 
-No test shows that: the simulator's other writer takes whatever is free every 10 ms.
+The simulator's other writer can now do that. With one large shard it does no harm, since two files take turns and neither is cut. With shards of three sizes, the large one's spare passes through the reserve in every round.
+If one page in a hundred is lost on its way, write 579 fails. By arithmetic, nearly every checkpoint of 330 pages then meets a loss, and is given up.
+
+Three things were tried, and [the patch](../reserve-own-spares.patch) has the last:
+
+| while room is contested | first write to fail |
+|---|--:|
+| each group keeps a spare of its own, no file is cut unasked, and the reserve is that much larger | 254 |
+| a checkpoint that fails keeps its file, so that the next try has less to grow | 157 |
+| both | 214 |
+
+Why they did no better was not traced. A group's first spare must still grow out of the reserve, and each try that fails waits a second while the log fills. To write just the lost page again would help, but a failed write now leaves all since the last sync in doubt.
 
 **Two later fixes.** A node with one log had no reserve until it held 16 MB. It now has the small one too. At its first size, 11 pages, that took 233 writes and then no more, because the margin took a third of it. It is now 20 pages.
 
@@ -29,6 +40,6 @@ That changed the schedules, and `aNodeRestartsOnADiskThatOtherSoftwareKeepsFull`
 
 The file is not sparse: every page is written. But the pages are zeros, so on a file system that compresses, it holds next to no room. That was not tried.
 
-**Tests.** `ShortOfRoomTest.evenIfItTakesWhateverComesFree`, `andIfOneOfANodesLogsHoldsNextToNothing`, `orItsOnlyLogDoes` and `andLosesPowerThereAgainAndAgain`.
+**Tests.** `ShortOfRoomTest.evenIfItTakesWhateverComesFree`, `andIfOneOfANodesLogsHoldsNextToNothing`, `orItsOnlyLogDoes` and `andLosesPowerThereAgainAndAgain`. `andIfItNowAndThenTakesRoomThatIsPassingBetweenThem` is expected to fail.
 
 **Cost.** On a full file system, room that is given up is written once more, as zeros, and a write that grows the log waits for a cut. Each log takes at least 5 MiB, and a reserve that grows costs a sync for each 4 MiB or more.

@@ -28,3 +28,6 @@ Two smaller ways don't reach the test's case, where the source itself is small a
 Until then, list only the large nodes in the plan, and add the small ones once the cluster has opened.
 
 **Test.** `RestoreOnMixedSizesTest.andIfTheyAreSmall` is expected to fail. `smallNodesSayWhatTheyNeedAndTheClusterOpensOnceTheyHaveIt` follows the advice.
+
+**A later look,** with no code. Two more ways were weighed. A founding node could run past its `disk` and `memory` until its shards had moved, but that breaks S8 and can get the process killed.
+Or a node with no room could still log terms and changes of members, so that the directory ran and could give the shard new partners. That is a change to recovery in two places, and has no model yet.
