@@ -21,7 +21,7 @@ To find the place again by reading through the file needed no new step, but woul
 
 **What it does not cover.** A source that is lost for good, loses its disk, or needs the file's room. Nobody then has the cut, and the backup begins again.
 
-**Tests.** `BackupBesideRestartsTest`, and `BackupSourcesTest.aSourceThatRestartsCostsOnlyItsOwnShard`. In the simulator's storms half of the backups now read slowly, and none may have a write from after its instant. Three bugs are planted: `backup-resumes-latest-checkpoint`, `kept-cut-becomes-a-spare` and `backup-joins-two-files`.
+**Tests.** `BackupBesideRestartsTest`, and `BackupSourcesTest.aSourceThatRestartsCostsOnlyItsOwnShard`. In the simulator's storms half of the backups now read slowly, and none may have a write from after its instant. Two planted bugs are caught by that first test: `backup-resumes-latest-checkpoint` and `backup-joins-two-files`. A third, which took a kept file for a spare at a restart, was not, since no checkpoint there reuses that file.
 
 **Cost.** A source writes a small record three times for each backup or view. If it has died, the backup takes up to half as long again as it did. A backup of a cluster with a shard down fails after 34 s, and not 4.
 
