@@ -111,3 +111,6 @@ A planner has one core, which its JIT must share with a loop that is busy refusi
 A planner that was offered five times what it could do cold, on a shared core, did nothing at all for two seconds, and then recovered in the same way.
 
 0.2.0 refused all but 0.1% of what it missed. **The newer build failed 0.4 to 0.9 million calls in each run in some other way,** which is 5 to 8% of its misses.
+Three later runs of 45 s had 0, 0 and 371,000 such calls before these changes, and 8,000 to 37,000 after. Where their kinds were printed, most were replans that a planner was too far behind to begin. Why 0.2.0 has so few was not traced.
+
+Those later runs had `BlackObjects` too. The longest turns were 10.7, 7.9 and 6.3 ms, with at most 5.2 of processor time, against 30.5, 6.8 and 19.5 with up to 10.5 before the changes. They did 227,000, 168,000 and 228,000 a second, against 198,000, 225,000 and 225,000.

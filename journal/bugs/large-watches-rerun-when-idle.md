@@ -16,6 +16,7 @@ From half full it drops waits by chance, since renewals come in the same order e
 To have a watch rest for a second after a needless wake would have left 600,000 reads a second. Programs need not spread their renewals: each sends a shard only 512 KiB of them every 250 ms.
 
 **What is left.** A wait for which the node has no room sees a change only when it is renewed. At that pace, a program renews about 80,000 objects a second on each shard.
+On real processes, 600 watches of 1,000 objects reran 913 queries in ten idle seconds before the fix, and none after. **The last of them saw a change after 5.4 s,** against 8.0, which includes their 600,000 reads. Each was run once, on shared cores.
 
 **Tests.** `WatchesTest.theRenewalOfManyLargeWaitsWakesNobodyIfNothingHasChanged`, `noneOfThemIsPassedOverForGood` with its planted bug, and `aChangeToWhatAQueuedWaitHasSeenWakesIt`.
 `aTurnLooksAtOnlySoMuchAndWakesTheRest` asserted the needless wakes. Its successor asserts that a turn looks at one such wait where it looked at two, and that later turns wake all the rest.
