@@ -117,3 +117,8 @@ Seven bugs had survived 300 or 400 seeds. Each is now scripted, and was seen to 
 `FullShardMovesTest` fills the shard after the move has begun, and a new case has the other order. It no longer runs on protocol 11, where the bug remains. The others are stricter.
 
 `UnlistedBirthplaceTest` failed when a schedule changed. It healed its network as the other nodes died, so a map that was still on its way could reach the survivors, whose ignorance is its premise. It now waits a second first. No assertion changed.
+
+## Seed 110 at `866f313e`
+
+It failed with "a copy is deleted before it is replaced". **The check was wrong, and nothing was lost.** A node found a checkpoint corrupt as it loaded it, in its first turn. That sets aside the log's head segment too, which was still only in memory,
+and `CopyWatch` took its first write for the overwriting of a kept file. It allowed for that in any later turn, and in a founding. It now does for such a checkpoint too, the first time that it sees it. With that the seed passes all its checks at that commit.
