@@ -16,7 +16,7 @@ An independent check numbered them. A verdict is from reading, unless it names a
 | U5 | 0.6% failed at 400 nodes with no fault | **Mostly fixed:** 143 of 84 million did in that run, and none for the pause or the coordinator's death. Most later ones were [starved-leader-refuses-calls](bugs/starved-leader-refuses-calls.md). The 143 are **not traced** |
 | U6 | 1,000 nodes failed 5% | **Not settled.** [Packets are now saved](scarce-packets.md), but only the simulator has run at that size |
 | U7 | A relay that is cut off holds its senders for 9.5 s among 400 nodes | **Not traced,** or measured again |
-| U8 | A collapse from cold, with collector turns of 42 and 47 ms | **Not traced.** Several long turns have since been bounded, but none is shown to be those |
+| U8 | A collapse from cold, with collector turns of 42 and 47 ms | **No collapse:** [it passes by itself](slices.md#the-overload-from-cold), and the longest turns are now 11 ms. Why more of its misses are not refusals than in 0.2.0 is **not traced** |
 | U9 | A restarted node took 25 s to vote, and calls failed | **Fixed in part:** it takes [12 to 15 s](returning-node.md). [cold-hand-back](bugs/cold-hand-back.md) is what is left, and **has no test** |
 | U10 | A follower stayed 800 MB behind on a stalling disk | **Probably fixed:** [followers-fall-behind](bugs/followers-fall-behind.md) and [slow-replay](bugs/slow-replay.md). Such a disk was not tried again |
 | U11 | Torture's waits of 13 to 63 ms, and seed 9402 | **Not traced.** The nodes had fewer cores than the promise asks for, but there was no control |

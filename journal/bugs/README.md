@@ -800,3 +800,4 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [watch-waits-out-a-rejoin](watch-waits-out-a-rejoin.md) | `next` waited a whole deadline for a rejoin, whatever its timeout | fixed |
 | [withdrawal-deposes-every-leader](withdrawal-deposes-every-leader.md) | withdrawing the old authority closed all connections between nodes at once | fixed |
 | [blocked-map-call-gives-up](blocked-map-call-gives-up.md) | before Java 24, a blocking call on a map failed behind thousands of blocked callbacks | fixed |
+| [future-hangs-after-brief-oom](future-hangs-after-brief-oom.md) | an asynchronous call can stay incomplete after the Java heap was full for a moment | **open** |

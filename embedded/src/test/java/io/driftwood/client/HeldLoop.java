@@ -99,6 +99,13 @@ public final class HeldLoop {
         scope.transact(tx -> tx.work.deferred(HeldLoop.class, () -> (Deferred) CompletableFuture::new));
     }
 
+    /** The same, with no thread that waits for it. */
+    public static CompletableFuture<?> transactAsyncInVain(Scope scope) {
+        return scope.async()
+                .transact(tx -> CompletableFuture.completedFuture(
+                        tx.work.deferred(HeldLoop.class, () -> (Deferred) CompletableFuture::new)));
+    }
+
     /** Has the first loop throw so long after it has sent so many more requests, or after the future has ended. */
     public static void failAfter(Driftwood heap, int requests, long delayNs, CompletableFuture<?> atLatest) {
         Engine engine = heap.engine();

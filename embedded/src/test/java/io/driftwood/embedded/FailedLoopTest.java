@@ -17,6 +17,7 @@ import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
 import io.driftwood.client.RefusedException;
 import io.driftwood.client.Scope;
+import io.driftwood.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -156,6 +157,15 @@ class FailedLoopTest {
             assertThrows(RefusedException.class, () -> scope.transact(tx -> tx.await(new CompletableFuture<>())));
         }
         assertEquals(0, heap.rejoins());
+    }
+
+    @Test
+    @KnownBug("future-hangs-after-brief-oom")
+    void andAnAsynchronousOne(Driftwood heap) {
+        try (Scope scope = heap.scope(Duration.ofMillis(500))) {
+            var call = HeldLoop.transactAsyncInVain(scope);
+            assertThrows(ExecutionException.class, () -> call.get(4, TimeUnit.SECONDS));
+        }
     }
 
     @Test
