@@ -120,5 +120,10 @@ Seven bugs had survived 300 or 400 seeds. Each is now scripted, and was seen to 
 
 ## Seed 110 at `866f313e`
 
-It failed with "a copy is deleted before it is replaced". **The check was wrong, and nothing was lost.** A node found a checkpoint corrupt as it loaded it, in its first turn. That sets aside the log's head segment too, which was still only in memory,
-and `CopyWatch` took its first write for the overwriting of a kept file. It allowed for that in any later turn, and in a founding. It now does for such a checkpoint too, the first time that it sees it. With that the seed passes all its checks at that commit.
+It failed with "a copy is deleted before it is replaced". **The check was wrong, and nothing was lost.** A node found a checkpoint corrupt as it started, and set all of that log's files aside. It then wrote a segment's own first batch again,
+from the copy in the record of the log's end (S12), and `CopyWatch` took that for the overwriting of a kept file. It now allows writes until the log is durable as far as it was found. With that the seed passes all its checks at that commit.
+
+My first guess was that the new head segment had been set aside, and I excused the whole first batch. The seed passed with that too. A second reading found the real write, and that my change would have hidden a kept file being taken for the head.
+
+That reading also found the outside judge's new rule on lateness weaker on crowded cores, so both the old rule and the new now apply. It would have `FreedMemoryTest` ask for 0.85, where 0.91 is measured. It stays at 0.75, to leave room for the JVM's own memory to move.
+`CutTest`, `BackupTaker`, the restored checks and the tests of records that were read are as strict as before.

@@ -11,10 +11,8 @@ import io.driftwood.storage.Storage;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.Refs;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import org.agrona.collections.Int2ObjectHashMap;
 
@@ -27,7 +25,6 @@ public final class CopyWatch {
     private static final int TURNS_PER_STATUS = 16;
 
     private final World world;
-    private final Set<String> everKept = new HashSet<>();
 
     /** By machine and group: the longest log that it has had, and the most that it has been seen to apply. */
     private final Map<String, Int2ObjectHashMap<Reach>> reaches = new TreeMap<>();
@@ -134,13 +131,13 @@ public final class CopyWatch {
                 SetAside known = setAside.get(group);
                 if (kept == null || group == Quarantine.UNKNOWN_GROUPS || (known != null && known.kept == kept))
                     continue;
-                setAside.put(group, new SetAside(reach(group).applied, kept, storages.indexOf(storage)));
-                // In the first turn, a founding sets copies aside, and so does the loading of a corrupt checkpoint. Any
-                // others that are found then were set aside before this process chose its first segment.
-                boolean hasJustFailedToLoad =
-                        everKept.add(machine + group + kept) && kept.why().contains("at chunk");
-                if (turns > 0 || hasJustFailedToLoad || node.map().ancestry().isFounding())
-                    setAsideAt[storages.indexOf(storage)] = storage.position();
+                int log = storages.indexOf(storage);
+                setAside.put(group, new SetAside(reach(group).applied, kept, log));
+                // A founding sets copies aside in the first turn. Any others that are found then were set aside by an
+                // earlier process.
+                if (turns > 0 || node.map().ancestry().isFounding()) setAsideAt[log] = storage.position();
+                // Its last batch may be written again, from the copy in the record of the log's end.
+                else setAsideAt[log] = Math.max(setAsideAt[log], storage.foundEnd());
                 world.count("copies: set aside");
                 boolean wasPassedOver = isSalvaged && kept.why().endsWith("was founded on another copy");
                 if (!disk.hasRotted() && !wasPassedOver && !isAbandoned(group))
