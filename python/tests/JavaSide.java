@@ -9,6 +9,7 @@ import io.driftwood.client.Place;
 import io.driftwood.client.Roots;
 import io.driftwood.client.Scope;
 import io.driftwood.client.View;
+import io.driftwood.client.WrongTypeException;
 import io.driftwood.client.collections.HeapMap;
 import io.driftwood.client.collections.HeapSortedMap;
 import io.driftwood.client.collections.Index;
@@ -58,6 +59,8 @@ public class JavaSide {
 
     record Hold(Cargo cargo) {}
     record Note(String text) {}
+    record Fleet(List<Vessel> vessels) {}
+    @HeapName("Gauge") record Gauge(Set<Float> marks) {}
 
     @Immutable
     record Order(String customer, int slots, List<Leg> legs, List<Handle<Vessel>> vessels) {}
@@ -180,8 +183,21 @@ public class JavaSide {
                     try (var fares = HeapMap.open(wider, words[1], String.class, WiderFare.class)) {
                         fares.put(wider.in(scope.raw()), "f", new WiderFare(1, 5_000_000_000L));
                     }
-                    dropNotesOfFare(scope.raw());
+                    dropNotes(scope.raw(), "Fare cents");
                 }
+                case "unnoted-gauge" -> {
+                    HeapMap.open(Schema.declare(heap, Gauge.class), words[1], String.class, Gauge.class).close();
+                    dropNotes(scope.raw(), "Gauge marks");
+                }
+                case "mark" -> {
+                    Schema own = Schema.declare(heap, Gauge.class);
+                    try (var gauges = HeapMap.open(own, words[1], String.class, Gauge.class)) {
+                        gauges.put(own.in(scope.raw()), "g", new Gauge(Set.of(0.1f)));
+                    } catch (WrongTypeException e) {
+                        return "refused";
+                    }
+                }
+                case "fleets" -> HeapMap.open(Schema.declare(heap, Fleet.class), words[1], String.class, Fleet.class).close();
                 case "equals" -> { return EVERYTHING.equals(everything.get(scope, words[1])); }
                 case "survives" -> {
                     for (long until = cluster.status().fullCycles() + 4; cluster.status().fullCycles() < until; Thread.sleep(20))
@@ -212,10 +228,10 @@ public class JavaSide {
     }
 
     /** Release 0.2.0 noted no widths. */
-    void dropNotesOfFare(Scope scope) {
+    void dropNotes(Scope scope, String component) {
         View types = scope.read(scope.getRoot(Roots.TYPES));
         byte[][] lines = new byte[types.bytesCount()][];
-        Arrays.setAll(lines, line -> types.getString(line).replaceAll(";Fare cents [^;]*", "").getBytes(StandardCharsets.UTF_8));
+        Arrays.setAll(lines, line -> types.getString(line).replaceAll(";" + component + " [^;]*", "").getBytes(StandardCharsets.UTF_8));
         scope.compareAndSetTypes(types.ref(), scope.allocate(Place.onShard(heap.rootShard()), Draft.of(types.type()).bytes(lines)));
     }
 

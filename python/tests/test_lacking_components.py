@@ -241,6 +241,39 @@ def test_a_stale_list_does_not_move_data_back(scope: Scope, ports: tuple[str, st
     assert [leg["hours"] for leg in scope.get(vessel)["legs"]] == [0, 1]
 
 
+@pytest.mark.xfail(reason="python-second-put-refused", raises=driftwood.WrongTypeError, strict=True)
+def test_elements_that_have_been_stored_may_be_changed_again(scope: Scope) -> None:
+    vessel = scope.create({"@type": "Vessel", "legs": [{"to": "Hull", "hours": 1}, {"to": "Kiel", "hours": 2}]})
+    legs = scope.get(vessel, make_dataclass("Vessel", [("legs", list[Leg])])).legs
+    for _ in range(2):
+        for leg in legs:
+            leg.to += "!"
+        scope.set(vessel, legs=legs)
+    assert [(leg["to"], leg["hours"]) for leg in scope.get(vessel)["legs"]] == [("Hull!!", 1), ("Kiel!!", 2)]
+
+
+@pytest.mark.xfail(reason="python-nested-lack-refuses-change", raises=driftwood.WrongTypeError, strict=True)
+def test_an_element_may_be_changed_though_its_own_list_lacks_something(new_map: NewMap, scope: Scope) -> None:
+    older: Any = make_dataclass("Vessel", [("name", str), ("legs", list[Leg])])
+    fleets = new_map("fleets", make_dataclass("Fleet", [("vessels", list[older])]))
+    legs = [{"from": "", "to": "Hull", "hours": 1}, {"from": "", "to": "Kiel", "hours": 2}]
+    fleets.put(scope, "a", {"vessels": [{"name": "Larch", "legs": legs}]})
+    fleet = fleets.get(scope, "a")
+    fleet.vessels[0].name = "Birch"
+    fleets.put(scope, "a", fleet)
+    assert scope.get(fleets.handle(scope, "a"))["vessels"][0].items() >= {"name": "Birch", "legs": legs}.items()
+
+
+@pytest.mark.xfail(reason="python-adds-float-lookalike", raises=AssertionError, strict=True)
+def test_a_number_that_is_added_to_floats_does_not_bar_java(
+    new_map: NewMap, java: Java, name: str, scope: Scope
+) -> None:
+    gauges = new_map("unnoted-gauge")
+    java(f"mark {name}")
+    gauges.put(scope, "g", {"marks": {*gauges.get(scope, "g")["marks"], 0.1}})
+    assert java(f"mark {name}") == "done"
+
+
 def test_an_undo_is_told_from_a_change_though_it_has_a_list(new_map: NewMap, scope: Scope) -> None:
     orders = new_map("orders", make_dataclass("Order", [("customer", str), ("legs", list[Leg])]))
     legs = [{"from": "Hull", "to": "Kiel", "hours": 3}]

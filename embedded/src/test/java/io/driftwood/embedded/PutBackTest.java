@@ -19,6 +19,7 @@ import io.driftwood.client.typed.Immutable;
 import io.driftwood.client.typed.Schema;
 import io.driftwood.client.typed.TypedScope;
 import io.driftwood.client.typed.TypedTransaction;
+import io.driftwood.testing.KnownBug;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -531,6 +532,20 @@ class PutBackTest {
         OldOrder read = old.get(now.allocate(Order.class, SAFE).as(OldOrder.class));
         Handle<Order> successor = now.allocate(Order.class, new Order(4, 8, "explosive"));
         assertRefused(() -> old.transact(tx -> tx.createInPlaceOf(successor, new OldOrder(5, read.cargo))));
+    }
+
+    @Test
+    @KnownBug("stale-mixed-list-moves-data-back")
+    @SuppressWarnings("NullAway")
+    void aLookalikeThatWasReadWithNoNewerDataHasItsPlaceToo() {
+        Cargo toxic = new Cargo(9, "toxic");
+        Handle<Hold> hold = now.allocate(Hold.class, new Hold(List.of(toxic), Map.of()));
+        Handle<OldHold> same = hold.as(OldHold.class);
+        old.set(same, OldHold.STACK, List.of(old.get(same).stack.getFirst(), new OldCargo(9)));
+        List<OldCargo> stale = old.get(same).stack;
+        now.set(hold, Hold.STACK, List.of(new Cargo(9, null), toxic));
+        assertRefused(() -> old.set(same, OldHold.STACK, stale));
+        assertEquals(toxic, now.get(hold).stack.getLast());
     }
 
     @Test
