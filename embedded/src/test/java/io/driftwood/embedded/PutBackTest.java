@@ -44,7 +44,7 @@ class PutBackTest {
     record OldCargo(long kg) {}
 
     @HeapName("Cargo")
-    record Cargo(long kg, String hazard) {}
+    record Cargo(long kg, @Nullable String hazard) {}
 
     @HeapName("Order")
     record OldOrder(long slots, OldCargo cargo) {
@@ -536,7 +536,6 @@ class PutBackTest {
 
     @Test
     @KnownBug("stale-mixed-list-moves-data-back")
-    @SuppressWarnings("NullAway")
     void aLookalikeThatWasReadWithNoNewerDataHasItsPlaceToo() {
         Cargo toxic = new Cargo(9, "toxic");
         Handle<Hold> hold = now.allocate(Hold.class, new Hold(List.of(toxic), Map.of()));
