@@ -801,7 +801,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [withdrawal-deposes-every-leader](withdrawal-deposes-every-leader.md) | withdrawing the old authority closed all connections between nodes at once | fixed |
 | [blocked-map-call-gives-up](blocked-map-call-gives-up.md) | before Java 24, a blocking call on a map failed behind thousands of blocked callbacks | fixed |
 | [future-hangs-after-brief-oom](future-hangs-after-brief-oom.md) | an asynchronous call can stay incomplete after the Java heap was full for a moment | **open** |
-| [stale-mixed-list-moves-data-back](stale-mixed-list-moves-data-back.md) | a stale list moves newer data back, if the older program made one of its lookalikes | **open** |
+| [stale-mixed-list-moves-data-back](stale-mixed-list-moves-data-back.md) | a stale list moves newer data back, if the older program made one of its lookalikes | fixed |
 | [python-second-put-refused](python-second-put-refused.md) | Python can't change and store the same elements twice, if its class lacks a component | **open** |
 | [python-nested-lack-refuses-change](python-nested-lack-refuses-change.md) | Python can't change an element that holds a list of records which its class lacks part of | **open** |
 | [python-adds-float-lookalike](python-adds-float-lookalike.md) | Python can add a float's lookalike to a set that 0.2.0 declared, and Java is then refused | **open** |

@@ -1,6 +1,6 @@
 # stale-mixed-list-moves-data-back: a stale list moves newer data back, if the older program made one of its lookalikes
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by** an independent check.
 
@@ -8,8 +8,9 @@
 
 **Cause.** An element that was stored with no added components has no `Origin`, and so no `readAt`. `Entries.hasStaleOrder` skips it, and sees only one lookalike. `findStale` skips it too, and it loses nothing by itself, since it is paired with the element that has null.
 
-**Fix.** None has been tried.
+**Fix.** An element that was read with no newer data, and is paired with one that has some now, counts among the lookalikes. Its place in the reading is not known, so their order may not change.
+The first attempt counted elements that the program had made too. `OlderWritersTest.elementsThatLookAlikeEachKeepTheirOwnAddedFields` showed that this refused what 0.2.0 allows.
 
-**Tests.** `PutBackTest.aLookalikeThatWasReadWithNoNewerDataHasItsPlaceToo` is expected to fail.
+**Tests.** `PutBackTest.aLookalikeThatWasReadWithNoNewerDataHasItsPlaceToo` fails without it.
 
-**Cost.** None.
+**Cost.** A stale list of such lookalikes is refused even if the program itself has reordered them.

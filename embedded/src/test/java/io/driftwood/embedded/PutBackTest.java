@@ -19,7 +19,6 @@ import io.driftwood.client.typed.Immutable;
 import io.driftwood.client.typed.Schema;
 import io.driftwood.client.typed.TypedScope;
 import io.driftwood.client.typed.TypedTransaction;
-import io.driftwood.testing.KnownBug;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -535,7 +534,6 @@ class PutBackTest {
     }
 
     @Test
-    @KnownBug("stale-mixed-list-moves-data-back")
     void aLookalikeThatWasReadWithNoNewerDataHasItsPlaceToo() {
         Cargo toxic = new Cargo(9, "toxic");
         Handle<Hold> hold = now.allocate(Hold.class, new Hold(List.of(toxic), Map.of()));

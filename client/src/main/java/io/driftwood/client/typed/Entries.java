@@ -179,7 +179,10 @@ record Entries(Structure keys, @Nullable Structure values, boolean isList) imple
         for (int entry = 0; entry < next.size(); entry++) {
             int source = matching.sourceOf(entry) == Matching.NEW ? carried.sourceOf(entry) : matching.sourceOf(entry);
             long readAt = readAt(next.get(entry));
-            if (source == Matching.NEW || readAt == Lookalikes.NOT_READ) continue;
+            if (source == Matching.NEW) continue;
+            // One that was read with no newer data, and meets some now, was not read from this state of the list.
+            boolean isOutdated = Flattened.holdsRead(next.get(entry)) && hasMore(old.get(source), Nulls.COUNT);
+            if (readAt == Lookalikes.NOT_READ && !isOutdated) continue;
             Object was = old.get(source).get(0);
             Object seen = next.get(entry).get(0) instanceof Partial given
                     ? Sieve.seenBy(given, keys, was)

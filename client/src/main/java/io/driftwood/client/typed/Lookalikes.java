@@ -43,11 +43,15 @@ final class Lookalikes {
     }
 
     boolean areStale() {
-        return written.values().stream()
-                .anyMatch(alike -> !areInStoredOrder(alike)
-                        && !areInStoredOrder(alike.stream()
-                                .sorted(Comparator.comparingLong(Element::readAt))
-                                .toList()));
+        return written.values().stream().anyMatch(alike -> !areInStoredOrder(alike) && !wereReadInStoredOrder(alike));
+    }
+
+    /** Nothing shows where one that was read with no newer data stood among the others. */
+    private static boolean wereReadInStoredOrder(List<Element> alike) {
+        long unread = alike.stream().filter(each -> each.readAt == NOT_READ).count();
+        if (unread > 0) return unread == alike.size();
+        return areInStoredOrder(
+                alike.stream().sorted(Comparator.comparingLong(Element::readAt)).toList());
     }
 
     private static boolean areInStoredOrder(List<Element> elements) {
