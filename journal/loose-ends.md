@@ -205,3 +205,18 @@ An independent check traced these in a few minutes, and changed no code or check
 ## Torture's seed 9402, at `e7596f0b`
 
 - With one node of four paused, the other shards' p99 rose from 5.7 to 59 ms, which breaks promise 7. Only writes were slow, in two bursts of a second. **Not traced,** and two more runs did not show it, so it has no test. [The runs](../results/check-of-0.2.md#torture) have the figures.
+
+## Leads of the independent checks from `1c0a2107` to `71219b72`
+
+None has been traced, and none showed a loss or a wrong answer.
+
+- With one node paused, taking a view once took 21 s, where it usually takes one. It took 11 s twice in an embedded cluster.
+- `put-back` once swapped a live target for a lost one with no warning. The live one was kept.
+- Shards with limits of about 11 MB refused large writes in a cluster that was half empty, and `status` gave no cause.
+- By reading, `drain` may give up a third host whose only node is running with a failing disk.
+- By reading, lagging followers may block repairs and drains (`canDoWithout`), and `JointReplay` may make small shards wait for a large one's checkpoint.
+- By reading, a long pause within both followers' applying may slow their leader for a moment.
+- `import --in-place` now reads the lists that a line leaves out, so a lost one may stop it. On busy objects it stored 10 to 13 lines a second.
+- A stream whose collection has been deleted ends with a `ClosedException` that blames its scope.
+- Watches that did not fit a node's memory saw a change after 5.4 s.
+- On three cores, 148 of the outside model's transactions broke G7 or D7. Under a load of four times the cores, `large_objects` broke D7, and torture's `new-credentials` failed one call. None was repeated on quiet cores.
